@@ -91,7 +91,7 @@ func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.We
 	sameTag := m.GetClusterTag() != 0 && m.ClusterTag == last.GetClusterTag()
 	switch {
 	case len(m.GetCoordinators()) == 0:
-		return nil
+		return p.checkNotOutgrown(ctx, addr, m)
 	case m.ClusterTag != 0 && m.ClusterTag == TagOf(p.cluster.Load()):
 	case p.folder.Role == trust.Node && !slices.Contains(listed, addr):
 		return nil
@@ -105,6 +105,30 @@ func (p *Pool) checkFoldersCluster(ctx context.Context, addr string, m *rpcpb.We
 	// A node also connects to coordinators that it does not follow, such as a clone that has called on it.
 	if p.folder.Role != trust.Node || slices.Contains(listed, addr) {
 		p.noteCoordinator(m)
+	}
+	return nil
+}
+
+// checkNotOutgrown is the check of a server from before the sixth release, which states no coordinators. It cannot be of the
+// folder's cluster if most of that one's coordinators have left its version behind. Nodes and coordinators refuse it by themselves.
+func (p *Pool) checkNotOutgrown(ctx context.Context, addr string, m *rpcpb.Welcome) error {
+	listed := p.folder.Coordinators
+	if m.GetVersions() == nil || p.folder.Role == trust.Node {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, movedWait)
+	defer cancel()
+	later := make(chan bool, len(listed))
+	for _, other := range listed {
+		go func() {
+			later <- other != addr && p.welcomeAt(ctx, other).GetVersions().GetOldest() > m.Versions.Newest
+		}()
+	}
+	count := map[bool]int{}
+	for 2*count[false] < len(listed) {
+		if count[<-later]++; 2*count[true] > len(listed) {
+			return fmt.Errorf("that address leads to %s of another cluster, which runs an earlier release; if this cluster's coordinators have moved, correct %s", m.Name, trust.ConfigFile)
+		}
 	}
 	return nil
 }
@@ -229,12 +253,21 @@ func (p *Pool) welcomeAt(ctx context.Context, addr string) *rpcpb.Welcome {
 // CoordinatorsHeader lets a plain gRPC client name its cluster as a cluster folder does: by the coordinators' addresses, with commas between them.
 const CoordinatorsHeader = "longshore-coordinators"
 
-// checkNamedCluster refuses a call whose CoordinatorsHeader means another cluster.
+// checkNamedCluster refuses a gRPC call that means another cluster: by its CoordinatorsHeader, or else, if the caller is not
+// one of Longshore's programs, which check for themselves, by the addresses in its certificate.
 func (s *Server) checkNamedCluster(ctx context.Context) error {
-	for _, named := range metadata.ValueFromIncomingContext(ctx, CoordinatorsHeader) {
-		if own := s.coordinators(); !mostlyIn(strings.Split(named, ","), own) {
-			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s is of another cluster than the request names; its coordinators are %s", s.self.Name, strings.Join(own, ","))
-		}
+	var named []string
+	for _, header := range metadata.ValueFromIncomingContext(ctx, CoordinatorsHeader) {
+		named = append(named, strings.Fields(strings.ReplaceAll(header, ",", " "))...)
+	}
+	source, advice := "the request names", ""
+	if _, isGRPC := grpc.Method(ctx); len(named) == 0 && isGRPC && callerOf(ctx).versions == nil {
+		named = trust.CoordinatorsIn(callerOf(ctx).State.PeerCertificates[0])
+		source = "the caller's certificate was issued for"
+		advice = "; if it is the right one, send those in the header " + CoordinatorsHeader + ", or list them in " + trust.ConfigFile + " and renew the certificate"
+	}
+	if own := s.coordinators(); len(named) > 0 && !mostlyIn(named, own) {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s is of another cluster than %s; its coordinators are %s%s", s.self.Name, source, strings.Join(own, ","), advice)
 	}
 	return nil
 }

@@ -9,16 +9,19 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func TestAFolderMeansTheClusterAtMostOfItsAddresses(t *testing.T) {
@@ -145,9 +148,40 @@ func TestAPlainClientThatNamesItsCoordinatorsReachesNoOtherCluster(t *testing.T)
 
 func TestAPlainClientThatNamesNoCoordinatorsReachesNoOtherCluster(t *testing.T) {
 	folders := trusttest.Folders(t, "a:1", "b:1", "c:1")
-	_, address := serve(t, folders.Node, func(s *rpc.Server) { api.RegisterKVServer(s, api.UnimplementedKVServer{}) })
-	_, err := api.NewKVClient(newPool(t, folders.Client, nil).Conn(address)).Get(testContext(t), &api.GetRequest{Table: "t", Key: []byte("k")})
-	if status.Code(err) != codes.Unavailable {
-		knownbug.Expect(t, "A plain gRPC client that names no coordinators can reach another cluster", "Unimplemented", err)
+	for coordinators, want := range map[string]codes.Code{"a:1 b:1 c:1": codes.Unimplemented, "a:1 b:1 x:1": codes.Unimplemented, "a:1 x:1 y:1": codes.Unavailable} {
+		folder := *folders.Node
+		folder.Coordinators = strings.Fields(coordinators)
+		_, address := serve(t, &folder, func(s *rpc.Server) { api.RegisterKVServer(s, api.UnimplementedKVServer{}) })
+		for _, caller := range []*trust.Folder{folders.Client, folders.Operator} {
+			conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(caller.ClientTLS())))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			request := &api.GetRequest{Table: "t", Key: []byte("k")}
+			if _, err := api.NewKVClient(conn).Get(testContext(t), request); status.Code(err) != want {
+				t.Errorf("the cluster of %s gave %v", coordinators, err)
+			}
+			moved := metadata.AppendToOutgoingContext(testContext(t), rpc.CoordinatorsHeader, strings.Join(folder.Coordinators, ", "))
+			if _, err := api.NewKVClient(conn).Get(moved, request); status.Code(err) != codes.Unimplemented {
+				t.Errorf("with a header that names it, the cluster of %s gave %v", coordinators, err)
+			}
+		}
+	}
+}
+
+func TestAServerOfTheFifthReleaseIsNotOfAClusterThatHasLeftItBehind(t *testing.T) {
+	for format, passes := range map[uint32]bool{5: true, 6: false} {
+		folders := trusttest.Folders(t, "a:1", "b:1", "c:1")
+		_, others := serve(t, folders.Node, func(s *rpc.Server) {
+			s.CheckVersions(version.NewGate(markedFolder(format)), newPool(t, folders.Node, nil))
+		})
+		pool := newPool(t, folders.Client, func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, others)
+		})
+		fifth := &rpcpb.Welcome{Name: "coordinator-1", Coordinator: true, Versions: &api.Versions{Oldest: 4, Newest: 5}}
+		if err := rpc.CheckFoldersCluster(pool, testContext(t), "a:1", fifth); (err == nil) != passes {
+			t.Errorf("beside coordinators of version %d, it gave %v", format, err)
+		}
 	}
 }

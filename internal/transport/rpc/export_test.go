@@ -9,3 +9,5 @@ const ResetTestBytes = resetTestBytes
 func (p *Pool) ResetsOnlyLargeCalls(ctx context.Context, addr string) bool {
 	return p.link(addr).resetsOnlyLargeCalls(ctx)
 }
+
+var CheckFoldersCluster = (*Pool).checkFoldersCluster

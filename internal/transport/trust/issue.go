@@ -115,16 +115,16 @@ func IssueTo(dir string, h Holder, lifetime time.Duration, to string) error {
 	if h, err = holderFor(to, h); err != nil {
 		return err
 	}
-	switch _, err = readConfig(to); {
-	case err == nil:
-		err = writeCredentials(to, &authority, h, lifetime)
-	case errors.Is(err, fs.ErrNotExist):
+	switch own, unread := readConfig(to); {
+	case unread == nil:
+		err = writeCredentials(to, &authority, h, lifetime, own)
+	case errors.Is(unread, fs.ErrNotExist):
 		newOperator := h.Role == Operator && !exists(to, CertificateFile)
 		if err = writeFolder(to, &authority, h, lifetime, cfg); err == nil && newOperator {
 			err = handOnFounding(dir, to)
 		}
 	default:
-		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
+		return fmt.Errorf("%w; correct it, or delete it to get the authority's", unread)
 	}
 	return err
 }
@@ -200,13 +200,17 @@ func writeFolder(dir string, authority *tls.Certificate, h Holder, lifetime time
 	if err := writeFile(dir, AuthorityFile, certificatePEM(authority), 0o644); err != nil {
 		return err
 	}
-	if err := writeCredentials(dir, authority, h, lifetime); err != nil {
+	if err := writeCredentials(dir, authority, h, lifetime, cfg); err != nil {
 		return err
 	}
 	return writeFile(dir, ConfigFile, append(configJSON, '\n'), 0o644)
 }
 
-func writeCredentials(dir string, authority *tls.Certificate, h Holder, lifetime time.Duration) error {
+// CoordinatorsIn returns the addresses that a certificate's folder listed when it was issued. They tell which cluster a program
+// means that sends nothing but the certificate. Those of nodes, and those that the sixth release or an earlier one issued, have none.
+func CoordinatorsIn(cert *x509.Certificate) []string { return cert.Subject.StreetAddress }
+
+func writeCredentials(dir string, authority *tls.Certificate, h Holder, lifetime time.Duration, cfg config) error {
 	template := h.template()
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	template.NotAfter = time.Now().Add(min(lifetime, time.Until(authority.Leaf.NotAfter)))
@@ -215,6 +219,8 @@ func writeCredentials(dir string, authority *tls.Certificate, h Holder, lifetime
 		// The loopback names let standard tools reach a local process with no override.
 		template.DNSNames = []string{ServerName, "localhost"}
 		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback}
+	} else {
+		template.Subject.StreetAddress = cfg.Coordinators
 	}
 	holder, err := sign(template, authority)
 	if err != nil {
