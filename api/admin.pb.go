@@ -6251,9 +6251,11 @@ type InPlace struct {
 	WriteBytes int64 `protobuf:"varint,3,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
 	// The longest that a table was closed.
 	LongestPauseSeconds float64 `protobuf:"fixed64,4,opt,name=longest_pause_seconds,json=longestPauseSeconds,proto3" json:"longest_pause_seconds,omitempty"`
-	// As in RestoreRequest.
+	// As in RestoreRequest. A monitor sees neither.
 	Start []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// Whether either is set.
+	Ranged bool `protobuf:"varint,8,opt,name=ranged,proto3" json:"ranged,omitempty"`
 	// While it runs: a count that rises whenever it gets further.
 	Steps         int64 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6330,6 +6332,13 @@ func (x *InPlace) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *InPlace) GetRanged() bool {
+	if x != nil {
+		return x.Ranged
+	}
+	return false
 }
 
 func (x *InPlace) GetSteps() int64 {
@@ -7077,7 +7086,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04Side\x12\r\n" +
 	"\tSIDE_BOTH\x10\x00\x12\r\n" +
 	"\tSIDE_FROM\x10\x01\x12\v\n" +
-	"\aSIDE_TO\x10\x02\"\xcc\x01\n" +
+	"\aSIDE_TO\x10\x02\"\xe4\x01\n" +
 	"\aInPlace\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x03R\x06writes\x12\x1f\n" +
@@ -7085,7 +7094,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"writeBytes\x122\n" +
 	"\x15longest_pause_seconds\x18\x04 \x01(\x01R\x13longestPauseSeconds\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\fR\x03end\x12\x14\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\x12\x16\n" +
+	"\x06ranged\x18\b \x01(\bR\x06ranged\x12\x14\n" +
 	"\x05steps\x18\a \x01(\x03R\x05steps\"\xe5\x01\n" +
 	"\fPlannedGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

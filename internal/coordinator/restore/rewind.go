@@ -104,7 +104,7 @@ func addRewind(p *api.Job, job *pb.JobRecord, notes RewindNotes, now time.Time) 
 	r := job.Rewind
 	p.InPlace = &api.InPlace{
 		Tables: r.TablesDone, Writes: r.Writes, WriteBytes: r.WriteBytes, LongestPauseSeconds: float64(r.LongestPauseMs) / 1000,
-		Start: job.Request.Start, End: job.Request.End,
+		Start: job.Request.Start, End: job.Request.End, Ranged: len(job.Request.Start)+len(job.Request.End) > 0,
 	}
 	p.Tables, p.Groups, p.Files, p.Bytes = r.Tables, r.Groups, r.Files, r.Bytes
 	p.TablesDone, p.GroupsDone, p.BytesDone = p.TablesDone+r.TablesDone, p.GroupsDone+r.GroupsDone, p.BytesDone+r.BytesDone

@@ -46,6 +46,7 @@ func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnarySer
 	if err == nil {
 		reply, err = handler(ctx, request)
 		s.logOutcome(ctx, right, info.FullMethod, request, err)
+		reply = Caller(ctx).Redact(right, reply)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
 	return reply, err
