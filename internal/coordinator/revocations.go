@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -102,6 +103,30 @@ func (c *coordinator) usersOfShared(ctx context.Context) []string {
 		_, err := c.pool.Identify(ctx, m.address)
 		return err == nil && c.pool.Credentials(m.address).Name != trust.SharedName
 	})
+}
+
+// memberCredentials implements jobs.Host.MemberCredentials. A process that has stopped counts with the credentials that it last showed.
+func (c *coordinator) memberCredentials(ctx context.Context, names access.Revoked) (used, doubtful []string) {
+	passFor := map[string][]string{} // by process, or under trust.SharedName for all
+	for _, one := range names.List() {
+		passFor[trust.ProcessOf(one.Name)] = append(passFor[trust.ProcessOf(one.Name)], one.Name)
+	}
+	mayUse := func(m member) []string { return slices.Concat(passFor[m.name], passFor[trust.SharedName]) }
+	members := slices.DeleteFunc(c.members(), func(m member) bool { return len(mayUse(m)) == 0 })
+	failing(ctx, members, silence, func(ctx context.Context, m member) bool {
+		_, err := c.pool.Identify(ctx, m.address) // which notes the credentials
+		return err == nil
+	})
+	for _, m := range members {
+		if shown := c.pool.Credentials(m.address).Name; shown != trust.SharedName && trust.ProcessOf(shown) != m.name {
+			doubtful = append(doubtful, mayUse(m)...)
+		} else if names.Has(shown) {
+			used = append(used, shown)
+		}
+	}
+	slices.Sort(used)
+	slices.Sort(doubtful)
+	return slices.Compact(used), slices.Compact(doubtful)
 }
 
 // checkUpgradeShutsNobodyOut fails if the fifth release has recorded a revocation of credentials that processes still use.

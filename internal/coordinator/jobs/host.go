@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/transport/access"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
@@ -25,8 +26,8 @@ type Host struct {
 	Versions *version.Gate
 	// HadKey says that this run of the process, or an earlier one on its disk, has had a backup key.
 	HadKey bool
-	// MemberCredentials names those that this process, and the others that are connected to it, use.
-	MemberCredentials func() []string
+	// MemberCredentials returns those of some names that the cluster's processes use, and those that one which does not answer may use.
+	MemberCredentials func(context.Context, access.Revoked) (used, doubtful []string)
 	// Lock is this coordinator's.
 	Lock *pb.CoordinatorLock
 }

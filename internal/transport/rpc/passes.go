@@ -161,20 +161,6 @@ func (s *Server) Revoked() access.Revoked {
 	return s.passes.revoked
 }
 
-// MemberNames returns the names of the server's own credentials, and of those with which nodes and coordinators are connected to it.
-func (s *Server) MemberNames() []string {
-	s.passes.mu.Lock()
-	defer s.passes.mu.Unlock()
-	names := []string{s.folder.Name}
-	for p := range s.passes.open {
-		if p.grant.Role == trust.Node {
-			names = append(names, p.grant.Name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
 // Seen returns all the names of credentials with a name that have connected to the server, or nil if none ever have.
 func (s *Server) Seen(name string) []string {
 	s.passes.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 // A Leader has three live nodes, and no log or network: its commands go straight to its catalog.
@@ -42,7 +43,7 @@ func NewLeader(t testing.TB) *Leader {
 
 // Host returns a host with this leader, and no settings.
 func (l *Leader) Host() jobs.Host {
-	return jobs.Host{Leader: l, MemberCredentials: func() []string { return nil }}
+	return jobs.Host{Leader: l, MemberCredentials: func(context.Context, access.Revoked) (_, _ []string) { return nil, nil }}
 }
 
 // Apply is Propose for commands that must not be refused.

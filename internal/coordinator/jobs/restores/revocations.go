@@ -22,7 +22,7 @@ import (
 // A restore takes on the revocations that its backup carries, if its cluster trusts the same authority.
 // Under another authority the same names belong to other credentials.
 
-// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller or a process that is among them.
+// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller or a process that is, or may be, among them.
 // Any list may be the only one with the latest, so one that cannot be read refuses the restore, unless r allows that.
 func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, at located) (added []*api.Revocation, warnings []string, _ error) {
 	if r.VerifyOnly {
@@ -38,12 +38,21 @@ func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, 
 	if caller := rpc.Caller(ctx); caller != nil && slices.ContainsFunc(caller.Names(), found.Has) {
 		return nil, nil, fmt.Errorf("the credentials %q were revoked in the cluster that made this backup; restore it with another operator's", caller.Name)
 	}
-	if used := slices.DeleteFunc(rn.MemberCredentials(), func(name string) bool { return !found.Has(name) }); len(used) > 0 {
+	var known int
+	rn.Read(func(v *health.View) { added, known = v.NewRevocations(found.List()), len(v.Revocations()) })
+	used, doubtful := rn.MemberCredentials(ctx, access.Revoked{}.With(added))
+	if len(used) > 0 {
 		return nil, nil, fmt.Errorf("the cluster that made this backup had revoked credentials that processes of this one use: %s; "+
 			"restart those with others, from `longshore cert issue --name NAME@2`", units.Some(used))
 	}
-	var known int
-	rn.Read(func(v *health.View) { added, known = v.NewRevocations(found.List()), len(v.Revocations()) })
+	if len(doubtful) > 0 {
+		doubt := "the cluster that made this backup had revoked credentials that a process of this one may use, which does not answer: " + units.Some(doubtful)
+		if !r.AllowMissingRevocations {
+			return nil, nil, fmt.Errorf("%s; start the processes that `longshore nodes` shows as down, or pass --allow-missing-revocations to leave these names out", doubt)
+		}
+		warnings = append(warnings, doubt+"; these are not revoked, so do that once every process has other credentials")
+		added = slices.DeleteFunc(added, func(one *api.Revocation) bool { return slices.Contains(doubtful, one.Name) })
+	}
 	if len(added) > 0 && len(added)+known > catalog.MaxRevocations {
 		return nil, nil, fmt.Errorf("the backup has %d more revoked names: %w", len(added), catalog.ErrManyRevocations)
 	}
