@@ -16,6 +16,7 @@ var reasonCodes = map[Reason]codes.Code{
 	Reason_REASON_RESTORE_FAILED:    codes.FailedPrecondition,
 	Reason_REASON_FROZEN:            codes.FailedPrecondition,
 	Reason_REASON_REFUSED:           codes.FailedPrecondition,
+	Reason_REASON_GAVE_UP:           codes.FailedPrecondition,
 	Reason_REASON_UNAVAILABLE:       codes.Unavailable,
 	Reason_REASON_NOT_LEADER:        codes.Unavailable,
 	Reason_REASON_WRONG_NODE:        codes.Unavailable,

@@ -51,6 +51,8 @@ const (
 	Reason_REASON_PERMISSION_DENIED Reason = 50
 	// Nothing was done: an operator has frozen the cluster, which takes no writes. Reads still work.
 	Reason_REASON_FROZEN Reason = 70
+	// Nothing was done, or will be: a change of a table needs nodes that are away, or busy. Try again with a new token.
+	Reason_REASON_GAVE_UP Reason = 80
 )
 
 // Enum value maps for Reason.
@@ -72,6 +74,7 @@ var (
 		40: "REASON_CONDITION_FAILED",
 		50: "REASON_PERMISSION_DENIED",
 		70: "REASON_FROZEN",
+		80: "REASON_GAVE_UP",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -90,6 +93,7 @@ var (
 		"REASON_CONDITION_FAILED":  40,
 		"REASON_PERMISSION_DENIED": 50,
 		"REASON_FROZEN":            70,
+		"REASON_GAVE_UP":           80,
 	}
 )
 
@@ -187,7 +191,9 @@ type Failure struct {
 	// With UNAVAILABLE from a server that is too busy: do not call it again sooner than this.
 	RetryAfterMs uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With CONDITION_FAILED, the position in the request of a condition that did not hold, from 0.
-	Condition     uint32 `protobuf:"varint,40,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition uint32 `protobuf:"varint,40,opt,name=condition,proto3" json:"condition,omitempty"`
+	// With REFUSED: a table has the name that the request wanted.
+	NameTaken     bool `protobuf:"varint,80,opt,name=name_taken,json=nameTaken,proto3" json:"name_taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +268,13 @@ func (x *Failure) GetCondition() uint32 {
 		return x.Condition
 	}
 	return 0
+}
+
+func (x *Failure) GetNameTaken() bool {
+	if x != nil {
+		return x.NameTaken
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -2248,7 +2261,7 @@ var File_api_kv_proto protoreflect.FileDescriptor
 
 const file_api_kv_proto_rawDesc = "" +
 	"\n" +
-	"\fapi/kv.proto\x12\flongshore.v1\"\xd1\x01\n" +
+	"\fapi/kv.proto\x12\flongshore.v1\"\xf0\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12!\n" +
@@ -2256,7 +2269,9 @@ const file_api_kv_proto_rawDesc = "" +
 	" \x01(\x01R\vsecondsLeft\x12\x19\n" +
 	"\btable_id\x18\v \x01(\x04R\atableId\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x1c\n" +
-	"\tcondition\x18( \x01(\rR\tcondition\"L\n" +
+	"\tcondition\x18( \x01(\rR\tcondition\x12\x1d\n" +
+	"\n" +
+	"name_taken\x18P \x01(\bR\tnameTaken\"L\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -2396,7 +2411,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12$\n" +
 	"\rother_catalog\x18\xb0\x04 \x01(\bR\fotherCatalog\x12\x13\n" +
 	"\x04term\x18\xa0\x06 \x01(\x06R\x04term\x12\x1b\n" +
-	"\brevision\x18\xa1\x06 \x01(\x04R\brevision*\x8e\x03\n" +
+	"\brevision\x18\xa1\x06 \x01(\x04R\brevision*\xa2\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -2414,7 +2429,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x15REASON_RESTORE_FAILED\x10\x1e\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10(\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x102\x12\x11\n" +
-	"\rREASON_FROZEN\x10F2\xdb\x03\n" +
+	"\rREASON_FROZEN\x10F\x12\x12\n" +
+	"\x0eREASON_GAVE_UP\x10P2\xdb\x03\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +

@@ -57,6 +57,7 @@ var sentinels = map[api.Reason]error{
 	api.Reason_REASON_BEING_RESTORED:    ErrBeingRestored,
 	api.Reason_REASON_RESTORE_FAILED:    ErrRestoreFailed,
 	api.Reason_REASON_UNAVAILABLE:       ErrUnavailable,
+	api.Reason_REASON_GAVE_UP:           ErrUnavailable,
 	api.Reason_REASON_OUTCOME_UNKNOWN:   ErrOutcomeUnknown,
 	api.Reason_REASON_INVALID:           ErrInvalid,
 	api.Reason_REASON_FROZEN:            ErrFrozen,

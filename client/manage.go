@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -21,9 +19,8 @@ import (
 // or a client's from `longshore cert issue --manage-tables`. Any error but [ErrOutcomeUnknown] means that nothing was changed.
 func (c *Client) CreateTable(ctx context.Context, name string) error {
 	_, err := request(ctx, c, c.changeTable, &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_CREATE, Name: name})
-	// The catalog stores a refusal with its reason, and has none of its own for this.
-	if message := status.Convert(err).Message(); strings.HasPrefix(message, fmt.Sprintf("table %q already exists", name)) {
-		return &failure{message: message, causes: []error{ErrTableExists}}
+	if api.FailureOf(err).GetNameTaken() {
+		return &failure{message: status.Convert(err).Message(), causes: []error{ErrTableExists}}
 	}
 	return err
 }

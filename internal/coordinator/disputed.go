@@ -66,7 +66,7 @@ func (c *coordinator) deny(table string) error {
 func (l *leader) unlessDisputed(refused error) error {
 	defer l.rlock()()
 	if why := l.dispute(); why != "" && errors.Is(refused, catalog.ErrNoTable) {
-		return api.Errorf(api.Reason_REASON_REFUSED, "unavailable: %s; nothing was changed", why)
+		return api.Errorf(api.Reason_REASON_GAVE_UP, "unavailable: %s; nothing was changed", why)
 	}
 	return refused
 }

@@ -3,9 +3,12 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -37,12 +40,14 @@ func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.Fr
 
 // awaitFreeze returns the count of freezes, once enough nodes have stored it for the cluster to be as wanted. It waits for no node
 // that the shards can do without, since a commit needs another member, which passes the count on.
+// A freeze also waits for the changes of tables that had begun before it.
 func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ error) {
 	l.read(func() {
 		for _, s := range l.sessions {
 			s.wake.Send()
 		}
 	})
+	changing := l.changingTables()
 	waiting, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	var obstacle string
@@ -52,9 +57,13 @@ func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ 
 			obstacle = "another command has undone this one"
 			return true
 		case frozen:
+			changing = slices.DeleteFunc(changing, func(id uint64) bool { return !catalog.Changing(l.view.Table(id)) })
 			if s, nodes := l.view.MayStillWrite(); s != nil {
 				obstacle = fmt.Sprintf("the cluster refuses writes, but shard %d may still take some, since %s cannot be told; "+
 					"bring those nodes back and run the command again", s.Id, units.Some(nodes))
+			} else if len(changing) > 0 {
+				obstacle = fmt.Sprintf("the cluster refuses writes, but table %q is still being created, dropped or renamed; "+
+					"`longshore shards` says what that waits for. Run the command again, or `longshore unfreeze`", l.view.Table(changing[0]).Name)
 			}
 		case len(l.view.Unaware()) > 0:
 			obstacle = "the cluster takes writes again, but " + units.Some(l.view.Unaware()) + " may not have heard of that"
@@ -65,4 +74,15 @@ func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ 
 		return 0, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%s", obstacle)
 	}
 	return count, l.explain(ctx, err)
+}
+
+// changingTables returns the ids of the tables that are being created, dropped or renamed.
+func (l *leader) changingTables() (ids []uint64) {
+	layout := l.host.Layout()
+	for t := range layout.TablesIn(keys.TablesSpan(0, layout.TableMark())) {
+		if catalog.Changing(t) {
+			ids = append(ids, t.Id)
+		}
+	}
+	return ids
 }

@@ -123,7 +123,7 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 			return
 		}
 		changes = &pb.TableChanges{Naming: l.view.Naming(), AbandonedJobs: l.view.AbandonedJobs(), NowUnixMs: now.UnixMilli()}
-		changes.Dispute = l.dispute()
+		changes.Dispute, changes.UnopenedPrefixes = l.dispute(), l.view.UnopenedPrefixes()
 		changes.ClaimedPrefixes, changes.ClaimingJobs = l.view.ClaimedPrefixes()
 		if changes.Whole = ls.leadership != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
 			ls.leadership, ls.feed = l.ctx, rand.Uint64()|1
@@ -151,6 +151,9 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 
 	if changes.Whole {
 		for name := range layout.NamesFrom("") {
+			changes.Tables = append(changes.Tables, ls.describe(layout, jobs, name))
+		}
+		for name := range layout.UnopenedNames() {
 			changes.Tables = append(changes.Tables, ls.describe(layout, jobs, name))
 		}
 		return changes, nil
@@ -194,7 +197,7 @@ func (ls *lister) setOutages(outages map[uint64]outage) (stale []keys.Span) {
 func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name string) *pb.ListedTable {
 	t := layout.Named(name)
 	if t == nil || t.Name != name || t.State == pb.TableRecord_CREATING {
-		return &pb.ListedTable{Table: &api.Table{Name: name}}
+		return &pb.ListedTable{Table: &api.Table{Name: name}, Unopened: layout.Unopened(name)}
 	}
 	row := &api.Table{Id: t.ClientID(), Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.HiddenBy() == 0}
 	row.Version = t.NamedVersion()

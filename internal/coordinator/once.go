@@ -18,6 +18,22 @@ const keptRefusalBytes = 1024
 // refusalReasons are the reasons that tell a caller that its command had no effect and never will.
 var refusalReasons = []api.Reason{
 	api.Reason_REASON_REFUSED, api.Reason_REASON_INVALID, api.Reason_REASON_NO_SUCH_TABLE, api.Reason_REASON_NO_SUCH_JOB,
+	api.Reason_REASON_FROZEN, api.Reason_REASON_BEING_RESTORED, api.Reason_REASON_GAVE_UP,
+}
+
+// keepsTrueReasons is the cluster version from which a refusal can be kept with GAVE_UP, or with the mark of a taken name.
+const keepsTrueReasons = 7
+
+// keptRefusal returns what the catalog keeps of a refusal, for the repeats of its command.
+func keptRefusal(err error, clusterVersion uint32) *pb.Refusal {
+	failure, message := api.FailureOf(err), status.Convert(err).Message()
+	kept := &pb.Refusal{Reason: failure.Reason, Message: pb.Sendable(message[:min(len(message), keptRefusalBytes)])}
+	if clusterVersion >= keepsTrueReasons {
+		kept.NameTaken = failure.NameTaken
+	} else if kept.Reason == api.Reason_REASON_GAVE_UP {
+		kept.Reason = api.Reason_REASON_REFUSED
+	}
+	return kept
 }
 
 // once runs one try of an operator's command, and makes its refusal final. An earlier try that the
@@ -36,8 +52,7 @@ func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (
 		if err = l.explain(ctx, err); !slices.Contains(refusalReasons, api.ReasonOf(err)) {
 			return reply, err
 		}
-		message := status.Convert(err).Message()
-		refuse := &pb.Refusal{Reason: api.ReasonOf(err), Message: pb.Sendable(message[:min(len(message), keptRefusalBytes)])}
+		refuse := keptRefusal(err, l.versions.InUse())
 		skipped := l.proposeOnce(r, &pb.Command{Kind: &pb.Command_Refuse{Refuse: refuse}})
 		switch answer = l.host.Answer(token); {
 		case skipped == nil:
@@ -48,8 +63,8 @@ func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (
 			return none, l.notLeader()
 		}
 	}
-	if answer.Refusal != nil {
-		return none, api.Errorf(answer.Refusal.Reason, "%s", answer.Refusal.Message)
+	if kept := answer.Refusal; kept != nil {
+		return none, (&api.Failure{Reason: kept.Reason, NameTaken: kept.NameTaken}).Errorf("%s", kept.Message)
 	}
 	reply, err := try()
 	if err = l.explain(ctx, err); slices.Contains(refusalReasons, api.ReasonOf(err)) {

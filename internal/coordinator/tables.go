@@ -3,6 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // changeTimeout is how long a table change waits for a shard that is down or busy, before it says so.
@@ -36,10 +39,28 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
+	if caller := rpc.Caller(ctx); caller != nil && !caller.Scope.All() && l.versions.InUse() >= scopesTokens {
+		r = proto.CloneOf(r) // the audit log has the caller's token
+		r.Token = ownToken(caller.Name, r)
+	}
 	l.findShown(r.Tables)
 	return once(ctx, l, r, func() (*api.ChangeTableResponse, error) {
 		return &api.ChangeTableResponse{}, l.changeTable(ctx, r)
 	})
+}
+
+// scopesTokens is the cluster version from which every leader uses ownToken, so that a repeat finds the first try under any of them.
+const scopesTokens = 7
+
+// ownToken returns the token under which a limited client's change is recorded. It differs for each caller and change,
+// so a token that has been used before brings no answer that was meant for another, and that may name other tables.
+func ownToken(caller string, r *api.ChangeTableRequest) uint64 {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %d %d %q %q", caller, r.Token, r.Action, r.Name, r.NewName)
+	for _, t := range r.Tables {
+		fmt.Fprintf(sum, " %d %q", t.Id, t.Name)
+	}
+	return binary.BigEndian.Uint64(sum.Sum(nil)) | 1
 }
 
 // findShown turns the ids that a client has been shown into those under which the tables are stored.
@@ -85,7 +106,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 			case errors.Is(busy, catalog.ErrForgotten):
 				return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%v", busy)
 			case busy != nil:
-				return l.unlessDisputed(busy)
+				return tableRefusal(l.unlessDisputed(busy))
 			}
 		default:
 			if stall := l.stalled(r, &progress); stall != nil {
@@ -123,7 +144,23 @@ func (l *leader) giveUpChange(r *api.ChangeTableRequest, obstacle error) error {
 	if l.host.Answer(r.Token).GetTable() != 0 {
 		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished: the change has begun, and will complete by itself, but is held up: %v", obstacle)
 	}
-	return api.Errorf(api.Reason_REASON_REFUSED, "unavailable: %v; nothing was changed", obstacle)
+	return api.Errorf(api.Reason_REASON_GAVE_UP, "unavailable: %v; nothing was changed", obstacle)
+}
+
+// tableRefusal gives the catalog's refusal of a table change the reason that a request for a key would have.
+// Applications act on those, and take a plain refusal of a create to mean that the table is there.
+func tableRefusal(err error) error {
+	switch {
+	case errors.Is(err, catalog.ErrNameTaken):
+		return (&api.Failure{Reason: api.Reason_REASON_REFUSED, NameTaken: true}).Errorf("%v", err)
+	case errors.Is(err, catalog.ErrFrozen):
+		return api.Errorf(api.Reason_REASON_FROZEN, "%v", err)
+	case errors.Is(err, catalog.ErrRestoring):
+		return api.Errorf(api.Reason_REASON_BEING_RESTORED, "%v", err)
+	case errors.Is(err, catalog.ErrTooFewNodes):
+		return api.Errorf(api.Reason_REASON_GAVE_UP, "%v", err)
+	}
+	return err
 }
 
 func checkChange(r *api.ChangeTableRequest) error {
@@ -160,7 +197,7 @@ func (l *leader) changing(r *api.ChangeTableRequest) (tables []*pb.TableRecord) 
 	switch id, begun := l.changed(r); {
 	case len(r.Tables) > 0:
 		for _, listed := range r.Tables {
-			if t := l.view.Table(listed.Id); begun || t.GetName() == listed.Name { // no error may name another table
+			if t := l.view.Table(listed.Id); t.GetName() == listed.Name { // no error may name another table
 				tables = append(tables, t)
 			}
 		}

@@ -117,6 +117,8 @@ type TableChanges struct {
 	ClaimingJobs []uint64 `protobuf:"varint,10,rep,packed,name=claiming_jobs,json=claimingJobs,proto3" json:"claiming_jobs,omitempty"`
 	// The restores that were cancelled, or ended without writing all their tables.
 	AbandonedJobs []uint64 `protobuf:"varint,11,rep,packed,name=abandoned_jobs,json=abandonedJobs,proto3" json:"abandoned_jobs,omitempty"`
+	// The prefixes of the restores that were cancelled with some tables open, and some not even written.
+	UnopenedPrefixes []string `protobuf:"bytes,12,rep,name=unopened_prefixes,json=unopenedPrefixes,proto3" json:"unopened_prefixes,omitempty"`
 	// If set, why a table that is not in the list may still exist.
 	Dispute       string `protobuf:"bytes,590,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -230,6 +232,13 @@ func (x *TableChanges) GetAbandonedJobs() []uint64 {
 	return nil
 }
 
+func (x *TableChanges) GetUnopenedPrefixes() []string {
+	if x != nil {
+		return x.UnopenedPrefixes
+	}
+	return nil
+}
+
 func (x *TableChanges) GetDispute() string {
 	if x != nil {
 		return x.Dispute
@@ -243,7 +252,9 @@ type ListedTable struct {
 	// The id of the job that has yet to open it.
 	Job string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	// As in TableRecord.
-	FirstId       uint64 `protobuf:"varint,3,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	FirstId uint64 `protobuf:"varint,3,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// With a table that has only a name: a restore was cancelled before it opened this one, and after it had opened others.
+	Unopened      bool `protobuf:"varint,4,opt,name=unopened,proto3" json:"unopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +308,13 @@ func (x *ListedTable) GetFirstId() uint64 {
 		return x.FirstId
 	}
 	return 0
+}
+
+func (x *ListedTable) GetUnopened() bool {
+	if x != nil {
+		return x.Unopened
+	}
+	return false
 }
 
 // Openings says when tables are expected to open. Estimates change much more often than
@@ -380,7 +398,7 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bopenings\x18\x03 \x01(\x03R\bopenings\x12\x14\n" +
-	"\x05brief\x18\x04 \x01(\bR\x05brief\"\xb6\x03\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\"\xe3\x03\n" +
 	"\fTableChanges\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -393,12 +411,14 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\rpacked_tables\x18\t \x01(\fR\fpackedTables\x12#\n" +
 	"\rclaiming_jobs\x18\n" +
 	" \x03(\x04R\fclaimingJobs\x12%\n" +
-	"\x0eabandoned_jobs\x18\v \x03(\x04R\rabandonedJobs\x12\x19\n" +
-	"\adispute\x18\xce\x04 \x01(\tR\adispute\"e\n" +
+	"\x0eabandoned_jobs\x18\v \x03(\x04R\rabandonedJobs\x12+\n" +
+	"\x11unopened_prefixes\x18\f \x03(\tR\x10unopenedPrefixes\x12\x19\n" +
+	"\adispute\x18\xce\x04 \x01(\tR\adispute\"\x81\x01\n" +
 	"\vListedTable\x12)\n" +
 	"\x05table\x18\x01 \x01(\v2\x13.longshore.v1.TableR\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x19\n" +
-	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\"\x8b\x01\n" +
+	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\x12\x1a\n" +
+	"\bunopened\x18\x04 \x01(\bR\bunopened\"\x8b\x01\n" +
 	"\bOpenings\x12 \n" +
 	"\fmade_unix_ms\x18\x01 \x01(\x03R\n" +
 	"madeUnixMs\x12!\n" +

@@ -56,4 +56,8 @@ var introduced = map[protoreflect.FullName]uint32{
 
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
+	"longshore.v1.REASON_FROZEN":          6,
+
+	"longshore.v1.REASON_GAVE_UP":           7,
+	"longshore.internal.Refusal.name_taken": 7,
 }

@@ -67,7 +67,8 @@ func NeedsCleanup(job *pb.JobRecord) bool {
 // copies none of them, and may be read while c changes.
 func (c *Catalog) Layout() *Catalog {
 	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames, LastTable: c.header.LastTable}
-	return &Catalog{header: header, tables: c.tables.clone(), names: c.names.Clone(), shards: c.shards.clone(), late: c.late.clone(), unlisted: c.jobsWithUnwrittenTables()}
+	return &Catalog{header: header, tables: c.tables.clone(), names: c.names.Clone(), shards: c.shards.clone(), late: c.late.clone(),
+		unopened: c.unopened.clone(), unlisted: c.jobsWithUnwrittenTables()}
 }
 
 func (c *Catalog) indexBackup(job *pb.JobRecord) {

@@ -59,6 +59,7 @@ func (c *Catalog) cancelPiece(job *pb.JobRecord) (last bool) {
 	for _, t := range tables {
 		if at.NextTable = t.Id + 1; t.Job == job.Number && unpublished(t) {
 			c.deleteTable(t)
+			c.noteUnopened(job, t)
 			if t.State == pb.TableRecord_FAILED {
 				c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
 			}

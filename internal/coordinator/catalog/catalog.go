@@ -47,6 +47,12 @@ var (
 	ErrBusy = errors.New("the catalog is busy")
 	// ErrNoTable refuses a change to a table that does not exist.
 	ErrNoTable = errors.New("no such table")
+	// ErrNameTaken refuses a name that a table has. Clients of the sixth release look for its text.
+	ErrNameTaken = errors.New("already exists")
+	// ErrRestoring refuses a change to a table or name that a job has yet to finish with.
+	ErrRestoring = errors.New("wait for the job or cancel it")
+	// ErrTooFewNodes refuses a shard that has not been given all its nodes.
+	ErrTooFewNodes = errors.New("`longshore nodes` shows which are down")
 )
 
 // Watcher hears of changes while they are applied. It must not call back.
@@ -67,6 +73,7 @@ type Catalog struct {
 	abandoned map[uint64][]*pb.TableRecord
 	// unreported is by last table. Its units do not overlap, and its records never change.
 	unreported idTree[pb.Unreported]
+	unopened   unopenedNames
 
 	// Indexes, rebuilt from the records above.
 	nodeList    []*pb.NodeRecord // by name
@@ -130,6 +137,7 @@ func New() *Catalog {
 		standbys:    map[uint64]*pb.JobRecord{},
 		followed:    map[uint64]*followedCommand{},
 
+		unopened:       newUnopenedNames(),
 		unreported:     newIDTree[pb.Unreported](),
 		unreportedSums: map[uint64]UnreportedSum{},
 	}

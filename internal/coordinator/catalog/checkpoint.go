@@ -55,7 +55,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
 	}
 	abandoned, unreported := maps.Clone(c.abandoned), c.unreported.clone()
-	tables, shards := c.tables.clone(), c.shards.clone()
+	tables, shards, unopened := c.tables.clone(), c.shards.clone(), c.unopened.clone()
 
 	return func(to io.Writer) (err error) {
 		w := bufio.NewWriter(to)
@@ -74,6 +74,9 @@ func (c *Catalog) Capture() func(io.Writer) error {
 			}
 		}
 		unreported.from(0)(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
+		unopened.all(func(n *pb.UnopenedName) bool {
+			return write(&pb.Record{Kind: &pb.Record_UnopenedName{UnopenedName: n}})
+		})
 		tables.from(0)(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
 		shards.from(nil)(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
 		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
@@ -182,6 +185,8 @@ func (c *Catalog) addRecord(record *pb.Record) error {
 		}
 	case *pb.Record_Unreported:
 		c.addUnreported(k.Unreported)
+	case *pb.Record_UnopenedName:
+		c.unopened.add(k.UnopenedName)
 	case *pb.Record_Shard:
 		c.putShard(k.Shard)
 	default:

@@ -126,10 +126,10 @@ func (c *Catalog) CheckUnclaimed(text string) error {
 		return err
 	}
 	if job := c.claimant(text); job != nil {
-		return fmt.Errorf("job %s is restoring a table named %q; wait for the job or cancel it", job.Id, text)
+		return fmt.Errorf("job %s is restoring a table named %q; %w", job.Id, text, ErrRestoring)
 	}
 	if job := c.reserver(text); job != nil {
-		return fmt.Errorf("job %s is replacing tables, and needs the name %q; wait for the job or cancel it", job.Id, text)
+		return fmt.Errorf("job %s is replacing tables, and needs the name %q; %w", job.Id, text, ErrRestoring)
 	}
 	return nil
 }

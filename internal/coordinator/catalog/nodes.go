@@ -147,7 +147,7 @@ func (c *Catalog) nodeChanged(name string) {
 // checkNodes refuses anything but a different, known node for each replica of a shard of job, which may be nil.
 func (c *Catalog) checkNodes(job *pb.JobRecord, nodes []string) error {
 	if len(nodes) != CopiesOf(job) {
-		return fmt.Errorf("a shard needs %d live nodes; `longshore nodes` shows which are down", CopiesOf(job))
+		return fmt.Errorf("a shard needs %d live nodes; %w", CopiesOf(job), ErrTooFewNodes)
 	}
 	for i, name := range nodes {
 		if c.nodes[name] == nil || slices.Contains(nodes[:i], name) {

@@ -73,8 +73,12 @@ func (c *Catalog) tableChanged(t *pb.TableRecord) {
 	for _, b := range c.baselines {
 		b.Changed.Tables[t.Id] = struct{}{}
 	}
+	c.nameChanged(t.Name)
+}
+
+func (c *Catalog) nameChanged(text string) {
 	if c.tableWatcher != nil {
-		c.tableWatcher(t.Name)
+		c.tableWatcher(text)
 	}
 }
 
@@ -96,6 +100,7 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 		return
 	}
 	c.names.ReplaceOrInsert(name{t.Name, t.Id})
+	c.unopened.remove(t.Name)
 	if t.NewName != "" {
 		c.names.ReplaceOrInsert(name{t.NewName, t.Id})
 	}
@@ -140,10 +145,23 @@ func (c *Catalog) releaseNames(t *pb.TableRecord) {
 
 // checkFree refuses a name that is taken, or that a job may be about to claim.
 func (c *Catalog) checkFree(text string) error {
-	if c.Named(text) != nil {
-		return fmt.Errorf("table %q already exists; choose another name, or rename that table", text)
+	switch t := c.Named(text); {
+	case t == nil:
+		return c.CheckUnclaimed(text)
+	case Changing(t): // a caller that is told of it would not find it
+		return fmt.Errorf("table %q is being changed: %w", text, ErrBusy)
 	}
-	return c.CheckUnclaimed(text)
+	return fmt.Errorf("table %q %w; choose another name, or rename that table", text, ErrNameTaken)
+}
+
+// Changing reports whether a table is being created, dropped or renamed. That cannot be called off.
+func Changing(t *pb.TableRecord) bool {
+	switch t.GetState() {
+	case pb.TableRecord_CREATING, pb.TableRecord_DROPPING, pb.TableRecord_RENAMING:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
@@ -261,7 +279,7 @@ func (c *Catalog) dropping(t *pb.TableRecord) *pb.TableRecord {
 // checkChangeable says why no drop or rename of t can begin now, or is nil.
 func (c *Catalog) checkChangeable(t *pb.TableRecord, dropUnreported bool) error {
 	if job := c.rewinder(t.Name); job != nil { // nothing would show that it is to come back
-		return fmt.Errorf("job %s is replacing table %q; wait for the job or cancel it", job.Id, t.Name)
+		return fmt.Errorf("job %s is replacing table %q; %w", job.Id, t.Name, ErrRestoring)
 	}
 	return c.checkSettled(t, dropUnreported)
 }
@@ -278,7 +296,7 @@ func (c *Catalog) checkSettled(t *pb.TableRecord, dropUnreported bool) error {
 	case state == pb.TableRecord_RESTORING && t.JobCancelled:
 		return fmt.Errorf("table %q: %s: %w", t.Name, UnreportedNote, ErrBusy)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
-		return fmt.Errorf("table %q is being restored; wait for job %s or cancel it", t.Name, c.jobs[t.Job].Id)
+		return fmt.Errorf("table %q is being restored by job %s; %w", t.Name, c.jobs[t.Job].Id, ErrRestoring)
 	case state != pb.TableRecord_READY:
 		return fmt.Errorf("table %q is being changed: %w", t.Name, ErrBusy)
 	}
@@ -387,6 +405,7 @@ func (c *Catalog) finishChange(t *pb.TableRecord) {
 		c.addTable(t)
 		c.header.Renames++
 	}
+	c.reviewUnopened(t.Job)
 }
 
 // markTable orders a created table's shard to store that the table exists. The shard's disks then show the create

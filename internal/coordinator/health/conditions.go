@@ -36,7 +36,7 @@ const (
 	HasOneCopy                                        // it is lost, and can be recovered from its LastCopy, or is Reloading
 	HasNoWholeCopy                                    // it is lost for good, or AllUnreadable
 	NeedsOldCopies                                    // some of its keys are not served from a sound copy
-	IsShortOfCopy                                     // it serves with too few sound replicas
+	IsShortOfCopy                                     // it serves or is Electing, with too few sound replicas
 	AwaitsAbsentNode                                  // it is Down; see AwaitedAbsentNode
 	IsUnsettled                                       // it serves, and has an order under way
 	IsHandingOver                                     // its planned leader could lead, and another does
@@ -134,7 +134,7 @@ func (v *View) addTrouble(set *conditions, s *pb.Shard, a Availability) {
 	set.add(IsUnreadable, unavailable || damaged)
 	set.add(HasOneCopy, lost && (v.LastCopy(s) != nil || v.Reloading(s) || v.KeptCopy(s) != "" || v.Parts(s) != nil))
 	set.add(HasNoWholeCopy, lost && !set.has(HasOneCopy) || damaged && !v.keepsOldCopy(s))
-	set.add(IsShortOfCopy, serves && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
+	set.add(IsShortOfCopy, (serves || a == Electing && !lost) && !damaged && (v.soundCopies(s) < catalog.Copies && !v.endsMove(s) || len(v.absentVoters(s)) > 0))
 	if a == Down {
 		waiter, _ := v.AwaitedAbsentNode(s)
 		set.add(AwaitsAbsentNode, waiter != "")

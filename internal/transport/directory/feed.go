@@ -37,7 +37,9 @@ func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingSer
 			return err
 		}
 		tables = make([]*pb.ListedTable, 0, snapshot.tables.Len())
-		snapshot.tables.Ascend(func(e entry) bool { tables = append(tables, e.ListedTable); return true })
+		add := func(e entry) bool { tables = append(tables, e.ListedTable); return true }
+		snapshot.tables.Ascend(add)
+		snapshot.unopened.Ascend(add)
 	}
 	pages := slices.Collect(slices.Chunk(tables, packTables))
 	if len(pages) == 0 {

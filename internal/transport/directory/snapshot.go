@@ -25,6 +25,7 @@ type Snapshot struct {
 	head     *pb.TableChanges // all but its tables and openings
 	openings *pb.Openings     // may be nil
 	tables   *btree.BTreeG[entry]
+	unopened *btree.BTreeG[entry] // the names that cancelled restores left without a table
 	// log holds the latest changes, which end at head.Position. Only a leader keeps it.
 	log []*pb.ListedTable
 	// verdicts is shared with the previous snapshot unless waiters may now find something else.
@@ -56,23 +57,29 @@ func (s *Snapshot) apply(changes *pb.TableChanges) *Snapshot {
 	switch {
 	case changes.Whole:
 		next.tables = btree.NewG(degree, func(a, b entry) bool { return a.name < b.name })
+		next.unopened = next.tables.Clone()
 	case len(changes.Tables) == 0:
-		next.tables = s.tables
-		if len(changes.ClaimedPrefixes) == 0 && len(s.head.ClaimedPrefixes) == 0 {
+		next.tables, next.unopened = s.tables, s.unopened
+		if len(changes.ClaimedPrefixes) == 0 && len(s.head.ClaimedPrefixes) == 0 && slices.Equal(changes.UnopenedPrefixes, s.head.UnopenedPrefixes) {
 			next.verdicts = s.verdicts
 		}
 	default:
-		next.tables = s.tables.Clone()
+		next.tables, next.unopened = s.tables.Clone(), s.unopened.Clone()
 	}
 	for _, t := range changes.Tables {
-		if e := (entry{t.Table.Name, t}); t.Table.State == "" {
-			next.tables.Delete(e)
-		} else {
-			next.tables.ReplaceOrInsert(e)
-		}
+		keepIf(t.Table.State != "", next.tables, entry{t.Table.Name, t})
+		keepIf(t.Unopened, next.unopened, entry{t.Table.Name, t})
 	}
 	changes.Tables, changes.Openings = nil, nil
 	return next
+}
+
+func keepIf(keep bool, tree *btree.BTreeG[entry], e entry) {
+	if keep {
+		tree.ReplaceOrInsert(e)
+	} else {
+		tree.Delete(e)
+	}
 }
 
 // Next returns a leader's next snapshot, and fills in the position of changes, which it keeps.
@@ -103,11 +110,15 @@ func (s *Snapshot) since(at *pb.TableChangesRequest) ([]*pb.ListedTable, bool) {
 
 // within yields, in order, the tables whose names come after `after` and lie in a selection's ranges.
 func (s *Snapshot) within(of selection, after string) iter.Seq[entry] {
+	return entriesWithin(s.tables, of, after)
+}
+
+func entriesWithin(tree *btree.BTreeG[entry], of selection, after string) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		more, from := true, after+"\x00"
 		first := sort.Search(len(of.ranges), func(i int) bool { return of.ranges[i].To > from })
 		for i := first; more && i < len(of.ranges); i++ {
-			s.tables.AscendRange(entry{name: max(of.ranges[i].From, from)}, entry{name: of.ranges[i].To}, func(e entry) bool {
+			tree.AscendRange(entry{name: max(of.ranges[i].From, from)}, entry{name: of.ranges[i].To}, func(e entry) bool {
 				more = (of.awaitTurn == nil || of.awaitTurn()) && yield(e)
 				return more
 			})
@@ -165,9 +176,11 @@ func (s *Snapshot) names(of selection) iter.Seq[string] {
 
 // count returns how many tables must be looked at for a selection, or limit if that is less.
 func (s *Snapshot) count(of selection, after string, limit int) (count int) {
-	for range s.within(of, after) {
-		if count++; count == limit {
-			break
+	for _, tree := range []*btree.BTreeG[entry]{s.tables, s.unopened} {
+		for range entriesWithin(tree, of, after) {
+			if count++; count == limit {
+				return count
+			}
 		}
 	}
 	return count
@@ -226,8 +239,13 @@ func hasPrefixed(names backup.NameRange, prefix string) bool {
 
 // mayLack reports whether a job has yet to write tables that a selection could match.
 func (s *Snapshot) mayLack(of selection) bool {
+	return slices.ContainsFunc(s.head.ClaimedPrefixes, func(prefix string) bool { return s.mayLackUnder(prefix, of) })
+}
+
+// mayLackUnder reports whether a selection could match a name that begins with prefix, and that no table has.
+func (s *Snapshot) mayLackUnder(prefix string, of selection) bool {
 	return slices.ContainsFunc(of.ranges, func(r backup.NameRange) bool {
-		return s.mayBeClaimed(r) && (!r.Single() || !s.tables.Has(entry{name: r.From}))
+		return hasPrefixed(r, prefix) && (!r.Single() || !s.tables.Has(entry{name: r.From}))
 	})
 }
 

@@ -154,7 +154,26 @@ func (s *Snapshot) judge(selected selection) verdict {
 		v.ready = false
 	default:
 		// A job that is still writing its tables may add to those that a wildcard matches.
-		v.ready = !s.mayLack(selected)
+		if v.ready = !s.mayLack(selected); v.ready {
+			v.err = s.checkNoneUnopened(selected)
+		}
 	}
 	return v
+}
+
+// checkNoneUnopened fails if the tables that match may be only the part that a restore had opened when it was cancelled.
+func (s *Snapshot) checkNoneUnopened(selected selection) error {
+	for e := range entriesWithin(s.unopened, selected, "") {
+		if selected.globs.Match(e.name) && selected.scope.Has(e.name) {
+			return api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q is missing, since its restore was cancelled; "+
+				"restore or create it, or wait for the other tables by name", e.name)
+		}
+	}
+	for _, prefix := range s.head.UnopenedPrefixes {
+		if s.mayLackUnder(prefix, selected) {
+			return api.Errorf(api.Reason_REASON_RESTORE_FAILED, "a restore that may have had more such tables was cancelled before it had listed them; "+
+				"restore the rest, or wait for the tables by name")
+		}
+	}
+	return nil
 }
