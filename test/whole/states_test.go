@@ -309,14 +309,17 @@ func TestAWaitSucceedsOnceWhatACancelLeftOutIsThere(t *testing.T) {
 }
 
 func TestStatusNamesALostCopyWhileItsShardElects(t *testing.T) {
-	whole.RunSeeds(t, 3, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		c.Run("restore", tenantBackup(c))
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 6)
+		c.Run("restore", tenantBackup(c), "--tables", heldTable)
 		c.Run("repair", "limit", "10kB/s")
-		emptied := c.Nodes()[w.Seed%3]
-		emptied.ReplaceDisk("")
-		emptied.Start()
-		time.Sleep(100 * time.Millisecond)
+		c.Run("put", heldTable, "k", "wakes the shard")
+		time.Sleep(10 * time.Second)
+		var shard struct{ Leader string }
+		w.Must(json.Unmarshal([]byte(c.Run("shards", "--json")), &shard))
+		c.Machine(shard.Leader).ReplaceDisk("")
+		c.Machine(shard.Leader).Start()
+		w.Within(time.Minute, func() error { return unlessCount(c.Run("shards"), "is lost", 1) })
 		for range 200 {
 			if _, said, _ := c.Start("status").Wait(); strings.Contains(said, "Nothing is wrong") {
 				w.Fatalf("a copy is lost, and status says:\n%s\n%s", said, c.Run("shards"))
