@@ -160,6 +160,9 @@ func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	if err := l.view.CheckVersions(h.Name, h.Versions); err != nil {
 		return nil, err
 	}
+	if err := checkMounted(old, h); err != nil {
+		return nil, err
+	}
 	latest := replication.LatestEpoch(old.GetEpochs())
 	epochs, ok := replication.Meet(old.GetEpochs(), &replication.Lineage{Epoch: h.Epoch, Repaired: h.RepairedEpoch, Earlier: h.EarlierEpochs})
 	if !ok {
@@ -178,7 +181,7 @@ func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	}
 	return &pb.NodeRecord{
 		Name: h.Name, Address: h.Address, Zone: h.Zone, Disk: h.Disk, Incarnation: h.Incarnation, Epochs: epochs, Follows: old.GetIncarnation(),
-		Versions: h.Versions,
+		Versions: h.Versions, MountPoint: l.mountPointOf(h),
 	}, nil
 }
 

@@ -35,6 +35,9 @@ func (c *coordinator) Upgrade(ctx context.Context, r *api.UpgradeRequest) (*api.
 		if err := l.propose(step); err != nil {
 			return nil, refusal(err)
 		}
+		if err := l.noteMountPoints(); err != nil {
+			l.Log.Warn("the nodes' mount points will be recorded as they restart", "error", err)
+		}
 		l.reviewUpgrade(state)
 		l.Log.Info("finishing an upgrade", "required_version", state.RequiredVersion, "cluster_version", state.ClusterVersion)
 	case len(state.WaitingFor) > 0 && state.RequiredVersion == state.ClusterVersion:

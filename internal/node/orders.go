@@ -86,7 +86,7 @@ func (n *node) Hello() *pb.Hello {
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(), OldFolder: n.versions.OldFolder(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
 		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies, Revocations: n.revocations.Own().List(),
-		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
+		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier, Place: n.place,
 	})
 }
 

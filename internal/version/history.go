@@ -58,6 +58,8 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Header.migration": 6,
 	"longshore.v1.REASON_FROZEN":          6,
 
-	"longshore.v1.REASON_GAVE_UP":           7,
-	"longshore.internal.Refusal.name_taken": 7,
+	"longshore.v1.REASON_GAVE_UP":                 7,
+	"longshore.internal.Command.note_mount_point": 7,
+	"longshore.internal.NodeRecord.mount_point":   7,
+	"longshore.internal.Refusal.name_taken":       7,
 }

@@ -200,6 +200,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.register(k.Register)
 	case *pb.Command_RequireVersion:
 		return c.requireVersion(k.RequireVersion)
+	case *pb.Command_NoteMountPoint:
+		c.noteMountPoint(k.NoteMountPoint)
+		return nil
 	case *pb.Command_UseVersion:
 		c.useVersion(k.UseVersion)
 		return nil

@@ -113,6 +113,12 @@ func (c *Catalog) noteKept(cmd *pb.NodeRecord) error {
 	return nil
 }
 
+func (c *Catalog) noteMountPoint(cmd *pb.NodeRecord) {
+	if n := c.nodes[cmd.Name]; n != nil && n.Disk == cmd.Disk {
+		n.MountPoint = cmd.MountPoint
+	}
+}
+
 func (c *Catalog) setNodeState(cmd *pb.SetNodeState) error {
 	n := c.nodes[cmd.Name]
 	if n == nil {
