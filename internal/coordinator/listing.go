@@ -201,7 +201,7 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	}
 	row := &api.Table{Id: t.ClientID(), Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.HiddenBy() == 0}
 	row.Version = t.NamedVersion()
-	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
+	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId, InStandby: t.Standby != 0}
 	if t.ShownId != 0 {
 		row.StoredId, listed.FirstId = t.Id, cmp.Or(t.FirstId, t.Id)
 	}

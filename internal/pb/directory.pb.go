@@ -254,7 +254,9 @@ type ListedTable struct {
 	// As in TableRecord.
 	FirstId uint64 `protobuf:"varint,3,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	// With a table that has only a name: a restore was cancelled before it opened this one, and after it had opened others.
-	Unopened      bool `protobuf:"varint,4,opt,name=unopened,proto3" json:"unopened,omitempty"`
+	Unopened bool `protobuf:"varint,4,opt,name=unopened,proto3" json:"unopened,omitempty"`
+	// It is hidden in a standby, which may replace or remove it with any point.
+	InStandby     bool `protobuf:"varint,5,opt,name=in_standby,json=inStandby,proto3" json:"in_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *ListedTable) GetFirstId() uint64 {
 func (x *ListedTable) GetUnopened() bool {
 	if x != nil {
 		return x.Unopened
+	}
+	return false
+}
+
+func (x *ListedTable) GetInStandby() bool {
+	if x != nil {
+		return x.InStandby
 	}
 	return false
 }
@@ -413,12 +422,14 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	" \x03(\x04R\fclaimingJobs\x12%\n" +
 	"\x0eabandoned_jobs\x18\v \x03(\x04R\rabandonedJobs\x12+\n" +
 	"\x11unopened_prefixes\x18\f \x03(\tR\x10unopenedPrefixes\x12\x19\n" +
-	"\adispute\x18\xce\x04 \x01(\tR\adispute\"\x81\x01\n" +
+	"\adispute\x18\xce\x04 \x01(\tR\adispute\"\xa0\x01\n" +
 	"\vListedTable\x12)\n" +
 	"\x05table\x18\x01 \x01(\v2\x13.longshore.v1.TableR\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x19\n" +
 	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\x12\x1a\n" +
-	"\bunopened\x18\x04 \x01(\bR\bunopened\"\x8b\x01\n" +
+	"\bunopened\x18\x04 \x01(\bR\bunopened\x12\x1d\n" +
+	"\n" +
+	"in_standby\x18\x05 \x01(\bR\tinStandby\"\x8b\x01\n" +
 	"\bOpenings\x12 \n" +
 	"\fmade_unix_ms\x18\x01 \x01(\x03R\n" +
 	"madeUnixMs\x12!\n" +

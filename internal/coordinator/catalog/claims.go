@@ -110,10 +110,11 @@ func (c *Catalog) ClaimedPrefixes() (prefixes []string, jobs []uint64) {
 }
 
 // AbandonedJobs returns, in no order, the numbers of the restores that were cancelled or ended without writing all their tables.
+// A standby's loads do not count, since it gives them up in its ordinary work.
 func (c *Catalog) AbandonedJobs() (jobs []uint64) {
 	for _, job := range c.jobs {
 		ended := job.State != pb.JobRecord_RUNNING
-		if job.Request != nil && (job.State == pb.JobRecord_CANCELLED || ended && job.TablesWritten < job.Tables) {
+		if job.Request != nil && job.Standby == 0 && (job.State == pb.JobRecord_CANCELLED || ended && job.TablesWritten < job.Tables) {
 			jobs = append(jobs, job.Number)
 		}
 	}

@@ -32,7 +32,7 @@ func pack(tables []*pb.ListedTable, brief bool) ([]byte, error) {
 		whole := tables
 		tables = make([]*pb.ListedTable, len(whole))
 		for i, t := range whole {
-			tables[i] = &pb.ListedTable{Job: t.Job, FirstId: t.FirstId, Unopened: t.Unopened, Table: &api.Table{Name: t.Table.Name, Id: t.Table.Id, State: t.Table.State, Reason: t.Table.Reason, Created: t.Table.Created}}
+			tables[i] = &pb.ListedTable{Job: t.Job, FirstId: t.FirstId, Unopened: t.Unopened, InStandby: t.InStandby, Table: &api.Table{Name: t.Table.Name, Id: t.Table.Id, State: t.Table.State, Reason: t.Table.Reason, Created: t.Table.Created}}
 		}
 	}
 	plain, err := proto.Marshal(&pb.TableChanges{Tables: tables})

@@ -140,7 +140,9 @@ func (s *Snapshot) judge(selected selection) verdict {
 			v.err = api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q has failed in job %s: %s", e.name, e.Job, selected.redact(e.Table).Reason)
 			return v
 		case api.TableRestoring:
-			restoring = append(restoring, id)
+			if !e.InStandby { // which opens all of a point or none
+				restoring = append(restoring, id)
+			}
 		}
 	}
 	v.matching, v.restoring = newIDSet(matching), newIDSet(restoring)

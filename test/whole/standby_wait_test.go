@@ -1,0 +1,28 @@
+package whole_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+func TestAWaitOnAStandbyOutlastsChangesAtTheSource(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, next := newSource(w, "old"), w.NewCluster("new", 3)
+		s.put("web/users", "k", "v")
+		s.put("web/scratch", "k", "v")
+		s.Run("backup", "--repo", s.url)
+		next.Run("restore", s.url, "--follow", "--id", "standby")
+		waits := []*whole.Command{next.Start("table", "wait", "web/*"), next.Start("table", "wait", "web/users")}
+		time.Sleep(5 * time.Second)
+		s.Run("restore", s.url, "--tables", "web/users", "--replace", "--max-pause", "0s")
+		s.Run("table", "drop", "web/scratch", "--yes")
+		s.Run("backup", "--repo", s.url)
+		time.Sleep(time.Minute)
+		next.Run("job", "promote", "standby")
+		for _, wait := range waits {
+			wait.Succeeds()
+		}
+	})
+}
