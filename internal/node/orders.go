@@ -111,13 +111,14 @@ func (n *node) dismissed(why *pb.Dismissal) {
 
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
+	freezes := n.storedFreezes.Load()
 	usage := n.measureDisk(n.engine.Committed)
 	n.mu.RLock()
 	cluster := n.binding.cluster
 	n.mu.RUnlock()
 	return &pb.Report{
 		Cluster: cluster, FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
-		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(), Freezes: n.storedFreezes.Load(),
+		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(), Freezes: freezes.count, FreezesUnwitnessed: !freezes.witnessed(),
 		OverloadedShards: n.overloads.shards(),
 		Load:             n.meter.Report(time.Now(), n.loadEdge),
 	}

@@ -16,6 +16,20 @@ var (
 	errFrozenInWrite = api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "unavailable: the cluster was frozen during the write, which may or may not have been applied")
 )
 
+// A freezeCount is the count that the disk has stored.
+type freezeCount struct {
+	count     uint64
+	witnessed func() bool
+}
+
+func (n *node) noteStoredFreezes(count uint64) {
+	stored := &freezeCount{count, func() bool { return true }}
+	if count%2 == 1 { // to forget an unfreeze loses nothing
+		stored.witnessed = n.host.Witness()
+	}
+	n.storedFreezes.Store(stored)
+}
+
 func (n *node) clusterFrozen() bool { return n.host.Announced()%2 == 1 }
 
 // recallFreezes must be called before any replica runs.
@@ -24,14 +38,14 @@ func (n *node) recallFreezes() error {
 	if err := readFixed(n.engine.LogDB(), freezesKey, &stored); err != nil {
 		return fmt.Errorf("read whether the cluster is frozen: %w", err)
 	}
-	n.storedFreezes.Store(stored)
+	n.noteStoredFreezes(stored)
 	n.host.Announce(stored)
 	return nil
 }
 
 // noteFreezes takes the count from a batch of orders. Each batch tries again to have it stored.
 func (n *node) noteFreezes(count uint64) {
-	if n.host.Announce(count); n.host.Announced() > n.storedFreezes.Load() {
+	if n.host.Announce(count); n.host.Announced() > n.storedFreezes.Load().count {
 		n.heardChanged.Send()
 	}
 }
@@ -39,12 +53,12 @@ func (n *node) noteFreezes(count uint64) {
 // storeFreezes makes the count durable, after which the node reports it.
 func (n *node) storeFreezes() error {
 	count := n.host.Announced()
-	if count == n.storedFreezes.Load() {
+	if count == n.storedFreezes.Load().count {
 		return nil
 	}
 	err := storeFixed(n.engine.LogDB(), fixed{freezesKey, count})
 	if err == nil {
-		n.storedFreezes.Store(count)
+		n.noteStoredFreezes(count)
 	}
 	return err
 }

@@ -178,6 +178,13 @@ func (s *stamps) request() (count uint64) {
 	return count
 }
 
+// Witness has the witnesses vouch for all that the disk has stored so far, and does not block. Once done reports true,
+// a replica on an older copy of the disk stays silent until it has heard from every other member.
+func (h *Host) Witness() (done func() bool) {
+	count := h.stamps.request()
+	return func() bool { return h.stamps.isWitnessed(count) }
+}
+
 func (s *stamps) isWitnessed(count uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -31,7 +31,7 @@ func (v *View) Unaware() (nodes []string) {
 }
 
 // MayStillWrite returns a shard that could commit a write with only members that are unaware of the freeze, and those nodes; or nil.
-// It costs time only in the shards of such nodes.
+// Beside one that is unaware, so is one that could forget the freeze with an older copy of its disk. It costs time only in the shards of such nodes.
 func (v *View) MayStillWrite() (*pb.Shard, []string) {
 	for _, n := range v.Nodes() {
 		if !v.unaware(n.Name) {
@@ -41,7 +41,7 @@ func (v *View) MayStillWrite() (*pb.Shard, []string) {
 			s := v.Shard(id)
 			var unaware []string
 			for _, r := range s.Members() {
-				if v.unaware(r.Node) && !slices.Contains(unaware, r.Node) {
+				if (v.unaware(r.Node) || v.Status(r.Node).freezesUnwitnessed) && !slices.Contains(unaware, r.Node) {
 					unaware = append(unaware, r.Node)
 				}
 			}
