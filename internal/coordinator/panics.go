@@ -41,6 +41,12 @@ func (c *coordinator) reportPanic(p *parallel.Panic) string {
 // contain calls a handler, and turns its panic into an error.
 func (c *coordinator) contain(handler func() (any, error)) (reply any, err error) {
 	if p := parallel.Catch(func() { reply, err = handler() }); p != nil {
+		if l := c.leader.Load(); l != nil && l.migration == nil { // the call may have opened a job, and not started it
+			l.detach(func() {
+				l.restores.StartOrphans()
+				l.host.Read(l.backups.Start)
+			})
+		}
 		return nil, status.Error(codes.Internal, c.reportPanic(p))
 	}
 	return reply, err

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
@@ -133,7 +132,7 @@ func (l *leader) sumAll(ctx context.Context, v *verification) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.WithContext(ctx)
 	group.SetLimit(window)
 	for _, span := range spans {
 		group.Go(func() error {
@@ -167,18 +166,18 @@ func (v *verification) sortByID() (byName []*api.VerifiedTable) {
 func (l *leader) spansOf(tables []*pb.TableRecord) (spans []keys.Span, window int) {
 	var shard, firstTable uint64 // of the last span
 	for chunk := range slices.Chunk(tables, listChunk) {
-		unlock := l.rlock()
-		for _, t := range chunk {
-			for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == shard && t.Id-firstTable < maxSummed {
-					spans[len(spans)-1].End = span.End
-				} else {
-					spans, shard, firstTable = append(spans, span), s.Id, t.Id
+		l.read(func() {
+			for _, t := range chunk {
+				for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
+					if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == shard && t.Id-firstTable < maxSummed {
+						spans[len(spans)-1].End = span.End
+					} else {
+						spans, shard, firstTable = append(spans, span), s.Id, t.Id
+					}
 				}
 			}
-		}
-		window = len(l.sessions)
-		unlock()
+			window = len(l.sessions)
+		})
 	}
 	return spans, max(window, catalog.Copies)
 }
@@ -232,13 +231,13 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	var shard *pb.Shard
 	var address string
 	var hopeless bool
-	unlock := l.rlock()
-	for s := range l.view.ShardsIn(span) {
-		shard, address = s, l.addresses(s)[0]
-		hopeless = slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return l.view.Away(r.Node) >= verifyTimeout })
-		break
-	}
-	unlock()
+	l.read(func() {
+		for s := range l.view.ShardsIn(span) {
+			shard, address = s, l.addresses(s)[0]
+			hopeless = slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return l.view.Away(r.Node) >= verifyTimeout })
+			break
+		}
+	})
 	if shard == nil {
 		return summed{span: span, problem: tableDropped, hopeless: true}
 	}

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Machine struct {
 	Credentials      string // the process's cluster folder
 	// Configure, if set, may change the settings of each start.
 	Configure func(*process.Config)
+	// Context, if set, is the root of the contexts of each start.
+	Context context.Context
 
 	cluster  *Cluster
 	rebooted atomic.Bool // or given another disk
@@ -102,7 +105,7 @@ func (m *Machine) Start() {
 		m.powerOn()
 	}
 	var ctx context.Context
-	ctx, l.stop = context.WithCancel(context.Background())
+	ctx, l.stop = context.WithCancel(cmp.Or(m.Context, context.Background()))
 	m.life, m.powerOn = l, nil
 	go m.serve(ctx, l, config)
 }

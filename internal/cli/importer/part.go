@@ -218,12 +218,19 @@ func unpackReceipt(packed []byte) (*receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	limit := receiptSlack + receiptRatio*len(packed)
-	text, err := io.ReadAll(io.LimitReader(zip, int64(limit)+1))
+	limit := int64(receiptSlack + receiptRatio*len(packed))
+	size, err := io.Copy(io.Discard, io.LimitReader(zip, limit+1))
 	if err != nil {
 		return nil, err
-	} else if len(text) > limit || len(packed) > maxReceiptBytes-1024 { // sealing adds a little
+	} else if size > limit || len(packed) > maxReceiptBytes-1024 { // sealing adds a little
 		return nil, errors.New("it is too large")
+	}
+	text := make([]byte, size)
+	if err = zip.Reset(bytes.NewReader(packed)); err == nil {
+		_, err = io.ReadFull(zip, text)
+	}
+	if err != nil {
+		return nil, err
 	}
 	r, room := new(receipt), len(text)
 	counted := json.UnmarshalFromFunc(func(*jsontext.Decoder, *entry) error {
@@ -256,7 +263,7 @@ func readReceipt(ctx context.Context, store backup.Source, key *backup.Key, numb
 	if err == nil {
 		r, err = unpackReceipt(packed)
 	}
-	if err != nil || r.Version != receiptVersion || r.Number != number {
+	if err != nil || r.Version != receiptVersion || r.Number != number || r.Settings.Parts < number || r.Settings.Parts > MaxParts {
 		return nil, fmt.Errorf("part %d cannot be read: it was stored with another --backup-key or by another release, or is damaged; give every part and the join the same key, or else %s", number, toRedo(number))
 	}
 	return r, nil
