@@ -19,8 +19,6 @@ import (
 const (
 	auditShare = 1440
 	auditFiles = 64
-	// filesPerObject bounds the entries that are read for the sake of [Editor.Find].
-	filesPerObject = 10
 )
 
 // An Editor writes one recovery point after another, each as changes to the last. Its work follows the entries that
@@ -33,8 +31,6 @@ type Editor struct {
 	Listed bool
 	// Folder, if set, is another writer's, whose objects count as new in the next point.
 	Folder string
-	// Find is how many of the earlier files' objects, and of the segments, the next point has its caller find at least.
-	Find int
 
 	last          *Backup
 	addedTable    bool // since last; it may begin with another point's files, so the point is not [Point.Plain]
@@ -422,7 +418,7 @@ func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point
 	e.last = r.opened(store, data, e.key)
 	e.beginPoint()
 	old, err := e.audit()
-	return e.last, slices.Concat(find, old, e.slices.audit(e.Find), []Extent{r.pages()[0].extent()}), err
+	return e.last, slices.Concat(find, old, e.slices.audit(), []Extent{r.pages()[0].extent()}), err
 }
 
 // writeTouched gives new lines to the tables whose totals have changed.
@@ -481,8 +477,7 @@ func (f *leaf) ownedFiles() (files int64) {
 // audit returns the extents of the next few files, with their pages and those of their tables.
 func (e *Editor) audit() (extents []Extent, _ error) {
 	c := &cursor{editList: &e.files, leaf: e.audited.leaf, index: e.audited.index}
-	share, objects := max(auditFiles, e.sum.Files/auditShare+1), map[string]bool{}
-	for n := int64(0); n < e.sum.Files && (n < share || len(objects) < e.Find && n < filesPerObject*int64(e.Find)); n++ {
+	for range min(e.sum.Files, max(auditFiles, e.sum.Files/auditShare+1)) {
 		if c.line() == nil {
 			c.leaf, c.index = 0, 0
 		}
@@ -493,9 +488,6 @@ func (e *Editor) audit() (extents []Extent, _ error) {
 		}
 		_, table := e.table(l.table.Name)
 		extents = append(append(extents, f.Extents()...), c.leaves[c.leaf].stored.extent(), table.leaves[table.leaf].stored.extent())
-		for _, x := range f.Extents() {
-			objects[x.Name] = true
-		}
 		c.index++
 	}
 	e.audited.leaf, e.audited.index = c.leaf, c.index

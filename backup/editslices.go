@@ -209,7 +209,7 @@ func (p *keptPage) reference() slicePage {
 }
 
 // audit returns the next few of the pages and segments in use, so that each is looked for twice before it is folded.
-func (s *editedSlices) audit(least int) (extents []Extent) {
+func (s *editedSlices) audit() (extents []Extent) {
 	ends := map[unique.Handle[string]]int32{}
 	s.ranges.Ascend(func(r *sliceRange) bool {
 		for i := range r.slices {
@@ -228,7 +228,7 @@ func (s *editedSlices) audit(least int) (extents []Extent) {
 	}
 	names := slices.Sorted(maps.Keys(objects))
 	next, _ := slices.BinarySearch(names, s.checked+"\x00")
-	for i := range min(len(names), max(auditFiles, least, 2*len(names)/foldShare+1)) {
+	for i := range min(len(names), max(auditFiles, 2*len(names)/foldShare+1)) {
 		s.checked = names[(next+i)%len(names)]
 		extents = append(extents, objects[s.checked])
 	}

@@ -192,5 +192,5 @@ func (env *environment) listBackupTables(tables []backup.Table) error {
 
 // partialBackup warns that a backup does not hold all that it was asked for.
 func partialBackup(m backup.Missing) string {
-	return fmt.Sprintf("This backup is partial: it lacks %v that the cluster had not restored when it was taken.", m)
+	return fmt.Sprintf("This backup is partial: it lacks %v that the cluster had not restored, or that were too new to be stored, when it was taken.", m)
 }

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -183,7 +183,10 @@ type BackupRecord struct {
 	// The repository's last point before the present cut. Empty before cluster version 6.
 	Previous string `protobuf:"bytes,680,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The cluster was frozen all through the cut.
-	Frozen        bool `protobuf:"varint,700,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen bool `protobuf:"varint,700,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// What has been found wrong with the repository's points, until the job stores one that has found all its objects since.
+	// Unset before cluster version 7.
+	Damage        string `protobuf:"bytes,840,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +382,66 @@ func (x *BackupRecord) GetFrozen() bool {
 	return false
 }
 
+func (x *BackupRecord) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+// NoteDamage sets the `damage` of some backups.
+type NoteDamage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []uint64               `protobuf:"varint,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Damage        string                 `protobuf:"bytes,2,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteDamage) Reset() {
+	*x = NoteDamage{}
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteDamage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteDamage) ProtoMessage() {}
+
+func (x *NoteDamage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteDamage.ProtoReflect.Descriptor instead.
+func (*NoteDamage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NoteDamage) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *NoteDamage) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 // Standing is the state of a backup that adds one point after another. Each has its own folder.
 type Standing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +475,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +487,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +500,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Standing) GetPoints() int64 {
@@ -556,7 +619,7 @@ type NotePrune struct {
 
 func (x *NotePrune) Reset() {
 	*x = NotePrune{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +631,7 @@ func (x *NotePrune) String() string {
 func (*NotePrune) ProtoMessage() {}
 
 func (x *NotePrune) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +644,7 @@ func (x *NotePrune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotePrune.ProtoReflect.Descriptor instead.
 func (*NotePrune) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NotePrune) GetJob() uint64 {
@@ -610,7 +673,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +685,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +698,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Aside) GetCut() uint64 {
@@ -671,7 +734,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +746,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +759,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Audit) GetKey() []byte {
@@ -727,7 +790,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +802,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +815,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -788,7 +851,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +863,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +876,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -845,13 +908,15 @@ type AddedPoint struct {
 	CutRevision uint64 `protobuf:"varint,580,opt,name=cut_revision,json=cutRevision,proto3" json:"cut_revision,omitempty"`
 	// Those of `shards_read` whose written keys no replica knew.
 	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The selected tables that it lacks, if any. Unset only before cluster version 7.
+	Lacks         *api.MissingTables `protobuf:"bytes,840,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +928,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +941,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -956,6 +1021,13 @@ func (x *AddedPoint) GetShardsCompared() int64 {
 	return 0
 }
 
+func (x *AddedPoint) GetLacks() *api.MissingTables {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
 // StepBackup moves a backup on, if it is still at the given attempt.
 type StepBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -973,14 +1045,16 @@ type StepBackup struct {
 	//	*StepBackup_Leave
 	//	*StepBackup_NextFolder
 	//	*StepBackup_EndAside
-	Step          isStepBackup_Step `protobuf_oneof:"step"`
+	Step isStepBackup_Step `protobuf_oneof:"step"`
+	// With `succeed` or `next_folder`: the point has found all its objects since the job's `damage` was noted.
+	Mended        bool `protobuf:"varint,840,opt,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1066,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1079,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -1119,6 +1193,13 @@ func (x *StepBackup) GetEndAside() bool {
 	return false
 }
 
+func (x *StepBackup) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
+}
+
 type isStepBackup_Step interface {
 	isStepBackup_Step()
 }
@@ -1207,7 +1288,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1300,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1313,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1288,7 +1369,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1381,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1394,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1339,7 +1420,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1432,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1445,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1398,7 +1479,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1491,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1504,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1504,7 +1585,7 @@ type Tracking struct {
 
 func (x *Tracking) Reset() {
 	*x = Tracking{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1597,7 @@ func (x *Tracking) String() string {
 func (*Tracking) ProtoMessage() {}
 
 func (x *Tracking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1610,7 @@ func (x *Tracking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
 func (*Tracking) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tracking) GetParent() uint64 {
@@ -1565,7 +1646,7 @@ type UnwrittenRequest struct {
 
 func (x *UnwrittenRequest) Reset() {
 	*x = UnwrittenRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1658,7 @@ func (x *UnwrittenRequest) String() string {
 func (*UnwrittenRequest) ProtoMessage() {}
 
 func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1671,7 @@ func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrittenRequest.ProtoReflect.Descriptor instead.
 func (*UnwrittenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnwrittenRequest) GetJob() uint64 {
@@ -1626,7 +1707,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1719,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1732,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1679,7 +1760,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1772,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1785,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1734,7 +1815,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1827,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1840,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1808,7 +1889,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1901,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1914,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1902,7 +1983,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1995,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2008,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -1959,7 +2040,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2052,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2065,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -2039,7 +2120,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2132,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2145,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -2165,7 +2246,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2258,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2271,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -2282,7 +2363,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2375,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2388,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -2364,7 +2445,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2457,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2470,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -2447,7 +2528,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2540,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2553,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2623,7 +2704,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2716,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2729,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2749,7 +2830,7 @@ type StepBackup_LeftOut struct {
 
 func (x *StepBackup_LeftOut) Reset() {
 	*x = StepBackup_LeftOut{}
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2842,7 @@ func (x *StepBackup_LeftOut) String() string {
 func (*StepBackup_LeftOut) ProtoMessage() {}
 
 func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2855,7 @@ func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_LeftOut.ProtoReflect.Descriptor instead.
 func (*StepBackup_LeftOut) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8, 2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *StepBackup_LeftOut) GetTables() int64 {
@@ -2820,7 +2901,7 @@ type CopyOrder_Batch struct {
 
 func (x *CopyOrder_Batch) Reset() {
 	*x = CopyOrder_Batch{}
-	mi := &file_internal_pb_backup_proto_msgTypes[33]
+	mi := &file_internal_pb_backup_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2913,7 @@ func (x *CopyOrder_Batch) String() string {
 func (*CopyOrder_Batch) ProtoMessage() {}
 
 func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[33]
+	mi := &file_internal_pb_backup_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2926,7 @@ func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
 func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *CopyOrder_Batch) GetParent() uint64 {
@@ -2873,7 +2954,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xab\x06\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xc4\x06\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2900,13 +2981,18 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12%\n" +
 	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\x12\x1b\n" +
 	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\x17\n" +
-	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\";\n" +
+	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\x12\x17\n" +
+	"\x06damage\x18\xc8\x06 \x01(\tR\x06damage\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xcc\x04\n" +
+	"COMMITTING\x10\x03\"8\n" +
+	"\n" +
+	"NoteDamage\x12\x12\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\x12\x16\n" +
+	"\x06damage\x18\x02 \x01(\tR\x06damage\"\xcc\x04\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
@@ -2940,7 +3026,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"Z\n" +
 	"\tNoteLocks\x129\n" +
 	"\x05locks\x18\x01 \x03(\v2#.longshore.internal.CoordinatorLockR\x05locks\x12\x12\n" +
-	"\x04anew\x18\x02 \x01(\bR\x04anew\"\xc4\x02\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"\xf8\x02\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -2955,7 +3041,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"shardsRead\x12!\n" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
-	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\"\xa0\r\n" +
+	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x122\n" +
+	"\x05lacks\x18\xc8\x06 \x01(\v2\x1b.longshore.v1.MissingTablesR\x05lacks\"\xb9\r\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2971,7 +3058,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	" \x01(\tH\x00R\x05leave\x12\"\n" +
 	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
 	"nextFolder\x12\x1e\n" +
-	"\tend_aside\x18\xe0\x05 \x01(\bH\x00R\bendAside\x1a\xc5\x05\n" +
+	"\tend_aside\x18\xe0\x05 \x01(\bH\x00R\bendAside\x12\x17\n" +
+	"\x06mended\x18\xc8\x06 \x01(\bR\x06mended\x1a\xc5\x05\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -3159,115 +3247,118 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),    // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),       // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),       // 2: longshore.internal.BackupRecord
-	(*Standing)(nil),           // 3: longshore.internal.Standing
-	(*NotePrune)(nil),          // 4: longshore.internal.NotePrune
-	(*Aside)(nil),              // 5: longshore.internal.Aside
-	(*Audit)(nil),              // 6: longshore.internal.Audit
-	(*HistoryPosition)(nil),    // 7: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),          // 8: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),         // 9: longshore.internal.AddedPoint
-	(*StepBackup)(nil),         // 10: longshore.internal.StepBackup
-	(*Piece)(nil),              // 11: longshore.internal.Piece
-	(*PieceTable)(nil),         // 12: longshore.internal.PieceTable
-	(*CutName)(nil),            // 13: longshore.internal.CutName
-	(*CutRequest)(nil),         // 14: longshore.internal.CutRequest
-	(*Tracking)(nil),           // 15: longshore.internal.Tracking
-	(*UnwrittenRequest)(nil),   // 16: longshore.internal.UnwrittenRequest
-	(*WritePosition)(nil),      // 17: longshore.internal.WritePosition
-	(*NodePosition)(nil),       // 18: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),       // 19: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),        // 20: longshore.internal.CutResponse
-	(*HeldPiece)(nil),          // 21: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),        // 22: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),          // 23: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),       // 24: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),        // 25: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),         // 26: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),   // 27: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil),  // 28: longshore.internal.StepBackup.Commit
-	(*StepBackup_LeftOut)(nil), // 29: longshore.internal.StepBackup.LeftOut
-	nil,                        // 30: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                        // 31: longshore.internal.CutRequest.MarkedEntry
-	nil,                        // 32: longshore.internal.CutResponse.IndexesEntry
-	nil,                        // 33: longshore.internal.CutResponse.MarkedEntry
-	nil,                        // 34: longshore.internal.CutResponse.BasesEntry
-	(*CopyOrder_Batch)(nil),    // 35: longshore.internal.CopyOrder.Batch
-	nil,                        // 36: longshore.internal.CopyOrder.Batch.BasesEntry
-	(*api.BackupRequest)(nil),  // 37: longshore.v1.BackupRequest
-	(*api.Prune)(nil),          // 38: longshore.v1.Prune
-	(*CoordinatorLock)(nil),    // 39: longshore.internal.CoordinatorLock
-	(*api.Traffic)(nil),        // 40: longshore.v1.Traffic
-	(*Totals)(nil),             // 41: longshore.internal.Totals
-	(*Slice)(nil),              // 42: longshore.internal.Slice
-	(*File)(nil),               // 43: longshore.internal.File
+	(*NoteDamage)(nil),         // 3: longshore.internal.NoteDamage
+	(*Standing)(nil),           // 4: longshore.internal.Standing
+	(*NotePrune)(nil),          // 5: longshore.internal.NotePrune
+	(*Aside)(nil),              // 6: longshore.internal.Aside
+	(*Audit)(nil),              // 7: longshore.internal.Audit
+	(*HistoryPosition)(nil),    // 8: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),          // 9: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),         // 10: longshore.internal.AddedPoint
+	(*StepBackup)(nil),         // 11: longshore.internal.StepBackup
+	(*Piece)(nil),              // 12: longshore.internal.Piece
+	(*PieceTable)(nil),         // 13: longshore.internal.PieceTable
+	(*CutName)(nil),            // 14: longshore.internal.CutName
+	(*CutRequest)(nil),         // 15: longshore.internal.CutRequest
+	(*Tracking)(nil),           // 16: longshore.internal.Tracking
+	(*UnwrittenRequest)(nil),   // 17: longshore.internal.UnwrittenRequest
+	(*WritePosition)(nil),      // 18: longshore.internal.WritePosition
+	(*NodePosition)(nil),       // 19: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),       // 20: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),        // 21: longshore.internal.CutResponse
+	(*HeldPiece)(nil),          // 22: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),        // 23: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),          // 24: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),       // 25: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),        // 26: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),         // 27: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),   // 28: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil),  // 29: longshore.internal.StepBackup.Commit
+	(*StepBackup_LeftOut)(nil), // 30: longshore.internal.StepBackup.LeftOut
+	nil,                        // 31: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                        // 32: longshore.internal.CutRequest.MarkedEntry
+	nil,                        // 33: longshore.internal.CutResponse.IndexesEntry
+	nil,                        // 34: longshore.internal.CutResponse.MarkedEntry
+	nil,                        // 35: longshore.internal.CutResponse.BasesEntry
+	(*CopyOrder_Batch)(nil),    // 36: longshore.internal.CopyOrder.Batch
+	nil,                        // 37: longshore.internal.CopyOrder.Batch.BasesEntry
+	(*api.BackupRequest)(nil),  // 38: longshore.v1.BackupRequest
+	(*api.Prune)(nil),          // 39: longshore.v1.Prune
+	(*CoordinatorLock)(nil),    // 40: longshore.internal.CoordinatorLock
+	(*api.MissingTables)(nil),  // 41: longshore.v1.MissingTables
+	(*api.Traffic)(nil),        // 42: longshore.v1.Traffic
+	(*Totals)(nil),             // 43: longshore.internal.Totals
+	(*Slice)(nil),              // 44: longshore.internal.Slice
+	(*File)(nil),               // 45: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	37, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	38, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
-	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	9,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	9,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	9,  // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	6,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
-	5,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
-	38, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
-	38, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
-	39, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	27, // 11: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	28, // 12: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	12, // 13: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 14: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	11, // 15: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	17, // 16: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	31, // 17: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	15, // 18: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	11, // 19: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
-	17, // 20: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	17, // 21: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	19, // 22: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	32, // 23: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	33, // 24: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	34, // 25: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
-	11, // 26: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	23, // 27: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	25, // 28: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	35, // 29: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	40, // 30: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	25, // 31: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	41, // 32: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	26, // 33: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	42, // 34: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	43, // 35: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	41, // 36: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	30, // 37: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	41, // 38: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	40, // 39: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	6,  // 40: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	29, // 41: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
-	18, // 42: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	36, // 43: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
-	14, // 44: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	17, // 45: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	16, // 46: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
-	13, // 47: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	22, // 48: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	13, // 49: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	20, // 50: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	19, // 51: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	20, // 52: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
-	21, // 53: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	24, // 54: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	20, // 55: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	50, // [50:56] is the sub-list for method output_type
-	44, // [44:50] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	4,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
+	10, // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	10, // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	10, // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	7,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	6,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
+	39, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
+	39, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
+	40, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	41, // 11: longshore.internal.AddedPoint.lacks:type_name -> longshore.v1.MissingTables
+	28, // 12: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	29, // 13: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	13, // 14: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 15: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	12, // 16: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	18, // 17: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	32, // 18: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	16, // 19: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	12, // 20: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
+	18, // 21: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	18, // 22: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	20, // 23: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	33, // 24: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	34, // 25: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	35, // 26: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	12, // 27: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	24, // 28: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	26, // 29: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	36, // 30: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	42, // 31: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	26, // 32: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	43, // 33: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	27, // 34: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	44, // 35: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	45, // 36: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	43, // 37: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	31, // 38: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	43, // 39: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	42, // 40: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	7,  // 41: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	30, // 42: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	19, // 43: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	37, // 44: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	15, // 45: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	18, // 46: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	17, // 47: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	14, // 48: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	23, // 49: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	14, // 50: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	21, // 51: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	20, // 52: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	21, // 53: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	22, // 54: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	25, // 55: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	21, // 56: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	51, // [51:57] is the sub-list for method output_type
+	45, // [45:51] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -3277,7 +3368,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[9].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -3295,7 +3386,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,11 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.v1.RestoreRequest.start":        6,
 	"longshore.v1.RestoreRequest.end":          6,
 
+	"longshore.internal.Command.note_damage": 7,
+	"longshore.internal.StepBackup.mended":   7,
+	"longshore.internal.BackupRecord.damage": 7,
+	"longshore.internal.AddedPoint.lacks":    7,
+
 	"longshore.internal.Command.migrate":  6,
 	"longshore.internal.Header.migration": 6,
 	"longshore.v1.REASON_FROZEN":          6,

@@ -97,6 +97,11 @@ func DescribePoint(p *api.Job, point *pb.AddedPoint) {
 	p.Point, p.AsOfUnixMs, p.Digest = point.GetId(), point.GetTimeMs(), hex.EncodeToString(point.GetDigest())
 	p.AddedBytes, p.ShardsRead, p.HeldSeconds = point.GetAddedBytes(), point.GetShardsRead(), point.GetHeldSeconds()
 	p.ShardsCompared = point.GetShardsCompared()
+	if lacks := point.GetLacks(); lacks.GetCount() > 0 {
+		p.TablesLeftOut, p.BackupLacks = lacks.Count, proto.CloneOf(lacks)
+	} else if lacks != nil {
+		p.TablesLeftOut, p.BackupLacks = 0, nil
+	}
 }
 
 func endReason(job *pb.JobRecord, notes Notes) string {

@@ -104,6 +104,9 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		return fmt.Errorf("attempt %d of job %d: %w", cmd.Attempt, cmd.Job, ErrStale)
 	}
 	b := job.Backup
+	if cmd.Mended {
+		c.noteMended(b)
+	}
 	switch step := cmd.Step.(type) {
 	case *pb.StepBackup_Begin:
 		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin

@@ -333,6 +333,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return nil
 	case *pb.Command_NotePrune:
 		return c.notePrune(k.NotePrune)
+	case *pb.Command_NoteDamage:
+		c.noteDamage(k.NoteDamage)
+		return nil
 	case *pb.Command_NoteLocks:
 		c.noteLocks(k.NoteLocks)
 		return nil

@@ -26,21 +26,33 @@ func succeededCut(job *pb.JobRecord) *pb.AddedPoint {
 
 // LastBackup returns, of the backups that have stored every table that the cluster had, the one
 // with the newest data, or nil. Its record is never forgotten.
-func (c *Catalog) LastBackup() *pb.JobRecord { return c.LastBackupUntil(math.MaxInt64) }
+func (c *Catalog) LastBackup() *pb.JobRecord {
+	return c.lastBackup(math.MaxInt64, func(*pb.JobRecord) bool { return true })
+}
 
-// LastBackupUntil is [Catalog.LastBackup] for the backups that are not dated after a time.
-func (c *Catalog) LastBackupUntil(unixMs int64) (last *pb.JobRecord) {
+// LastBackupUntil is [Catalog.LastBackup] for the backups that are not dated after a time, and not known to be damaged.
+func (c *Catalog) LastBackupUntil(unixMs int64) *pb.JobRecord {
+	failed := c.failedReadings()
+	return c.lastBackup(unixMs, func(job *pb.JobRecord) bool { return c.damageOf(job, failed) == "" })
+}
+
+func (c *Catalog) lastBackup(unixMs int64, counts func(*pb.JobRecord) bool) (last *pb.JobRecord) {
 	var newest *pb.AddedPoint
 	for _, job := range c.Jobs() {
-		whole := job.Backup.GetStanding().GetWhole()
-		if whole == nil && selectedAll(job) && job.Backup.NotRestored == 0 {
-			whole = succeededCut(job)
-		}
-		if whole != nil && whole.TimeMs <= unixMs && !cutBefore(whole, newest) {
+		if whole := lastWhole(job); whole != nil && whole.TimeMs <= unixMs && !cutBefore(whole, newest) && counts(job) {
 			last, newest = job, whole
 		}
 	}
 	return last
+}
+
+// lastWhole returns a job's last backup of every table, or nil.
+func lastWhole(job *pb.JobRecord) *pb.AddedPoint {
+	whole := job.Backup.GetStanding().GetWhole()
+	if whole == nil && selectedAll(job) && job.Backup.NotRestored == 0 {
+		return succeededCut(job)
+	}
+	return whole
 }
 
 // LastFullPoint returns the id of the last recovery point that the cluster has stored with no parent, of those that count.

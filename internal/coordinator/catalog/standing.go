@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -12,6 +13,9 @@ import (
 
 // baselineVersion is the cluster version from which nodes note the keys that are written after a point.
 const baselineVersion = 6
+
+// lacksVersion is the cluster version from which the catalog records which tables a standing backup's point lacks.
+const lacksVersion = 7
 
 // BaselineCuts returns the cuts after which nodes must note the written keys: those of standing backups' newest and next points, and their asides.
 func (c *Catalog) BaselineCuts() (cuts []uint64) {
@@ -71,6 +75,9 @@ func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
 	}
 	if c.header.Version >= baselineVersion {
 		s.Baseline = b.Cut
+	}
+	if c.header.Version >= lacksVersion {
+		s.Newest.Lacks = &api.MissingTables{Count: b.NotRestored, Names: b.NotRestoredNames}
 	}
 	if b.Parent == "" && c.header.Version >= cutOrderVersion {
 		s.Full = s.Newest

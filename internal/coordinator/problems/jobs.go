@@ -40,6 +40,11 @@ var jobChecks = []check{{
 
 	automatic: true,
 }, {
+	kind:  "backup_damaged",
+	title: "The last backup counts as damaged",
+	next:  "Take a new one, with --full in a repository, and find what alters the store. If you mend it from a copy instead, check it with `longshore restore URL --verify-only`, and add a point.",
+	find:  damagedBackup,
+}, {
 	kind:  "points_flawed",
 	title: "Standing backups whose earlier points lack a change, or are damaged",
 	next:  "The later points are free of that. For damage, find what alters the store; `longshore inspect URL --point ID --check` tests a point. For a lacking change, run `longshore verify`, and report it as a bug. This is shown for a week, or until the job is cancelled.",
@@ -50,6 +55,13 @@ var jobChecks = []check{{
 	next:  "Points go on being added, but the repository grows. Fix what is named, and the job prunes again by itself.",
 	find:  failedPrunes,
 }}
+
+func damagedBackup(f Facts) []subject {
+	if job, damage := f.LastBackupsDamage(); damage != "" {
+		return []subject{{job.Id, damage}}
+	}
+	return nil
+}
 
 func failedPrunes(f Facts) (subjects []subject) {
 	for _, job := range f.Jobs {

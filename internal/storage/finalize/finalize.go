@@ -160,7 +160,7 @@ func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []b
 func find(ctx context.Context, store Store, e backup.Extent) error {
 	size, err := store.Size(ctx, e.Name)
 	if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
-		return incomplete(e.Name)
+		return MissingError{e.Name}
 	}
 	return err
 }
@@ -170,10 +170,15 @@ func absent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 }
 
-func incomplete(name string) error {
-	return fmt.Errorf("%w: %s was written, but the store does not have it whole; "+
-		"give every writer the same store or mount, and delete nothing there meanwhile", ErrIncomplete, name)
+// A MissingError is the [ErrIncomplete] of one object.
+type MissingError struct{ Name string }
+
+func (e MissingError) Error() string {
+	return fmt.Sprintf("%v: %s was written, but the store does not have it whole; "+
+		"give every writer the same store or mount, and delete nothing there meanwhile", ErrIncomplete, e.Name)
 }
+
+func (MissingError) Unwrap() error { return ErrIncomplete }
 
 // unsentRoot is a store as it will be once it has the root. It reports a missing page as [ErrIncomplete].
 type unsentRoot struct {
@@ -193,7 +198,7 @@ func (s unsentRoot) Get(ctx context.Context, name string) (io.ReadCloser, error)
 	if err := s.store.List(ctx, name, func(objstore.Entry) {}); err != nil {
 		return nil, errors.New(err.Error()) // it must not match fs.ErrNotExist
 	}
-	return nil, incomplete(name)
+	return nil, MissingError{name}
 }
 
 // Naming returns the stored backup if it has pages under folder, or is a recovery point. It returns nil only on proof that

@@ -183,7 +183,7 @@ function notices(job, now) {
   const { backup_lacks: lacks, following } = job;
   const texts = [
     [job.state, following && unfinished(job) ? `Standby: ${describeLag(job, now)}` : job.reason || (job.bottleneck && `Bottleneck: ${job.bottleneck}`)],
-    ["partial", lacks && `The backup lacks ${counted(lacks.count, "table")} that had not been restored when it was taken: ${someOf(lacks.names ?? [], lacks.count)}`],
+    ["partial", lacks && `The backup lacks ${counted(lacks.count, "table")} that had not been restored, or were too new to be stored, when it was taken: ${someOf(lacks.names ?? [], lacks.count)}`],
     ["partial", following?.scope],
     ["paused", following?.flaws ? `Its read-back has found ${counted(following.flaws, "table")} wrong so far.` : ""],
     ["paused", job.past_bounds && `It ended past the bounds of balance or compactness: ${job.past_bounds}`],

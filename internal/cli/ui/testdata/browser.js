@@ -74,7 +74,7 @@ try {
   await page.getByRole("button", { name: "Unpick" }).click();
   await shows("#job h2", "monday");
   await page.click("[data-key=early]");
-  await shows("#job .notice", `lacks 3 tables that had not been restored when it was taken: <img src=x`);
+  await shows("#job .notice", `lacks 3 tables that had not been restored, or were too new to be stored, when it was taken: <img src=x`);
   await shows("#job", "10 of 50 tables left out");
   assert.equal(await page.locator("#job .succeeded, main i:not(.swatch), main img").count(), 0);
   await page.click("[data-key=early]");

@@ -15,6 +15,8 @@ import (
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -24,6 +26,7 @@ import (
 // and they go on being copied from its cut, aside from later points. The first point after that begins them with the copy's entries.
 //
 // The catalog keeps that cut, and its attempt keeps its holds, until the run no longer has the copy and no root can name its objects.
+// A frozen cluster's point is taken to have all its data, so it leaves no table out, and waits for an aside.
 // There is one aside at a time, and other late tables wait for its end. A new leader begins it again.
 
 const (
@@ -66,9 +69,22 @@ func (a *aside) isNeeded(layout *catalog.Catalog) bool {
 	return a != nil && slices.ContainsFunc(slices.Collect(maps.Keys(a.tables)), func(id uint64) bool { return layout.Table(id) != nil })
 }
 
+// awaitAside waits while the cluster is frozen and late tables are being copied, unless the job is paused. It reports whether it had to.
+func (r *run) awaitAside(ctx context.Context) (waited bool, _ error) {
+	if r.aside.ended() || !r.aside.isNeeded(r.Layout()) || !jobs.Get(r, (*health.View).Frozen) {
+		return false, nil
+	}
+	return true, r.Await(ctx, func(v *health.View) bool {
+		if r.aside.active.Swap(false) {
+			r.active.Store(true)
+		}
+		return r.aside.ended() || !v.Frozen() || r.record.Held
+	})
+}
+
 // patience returns a channel that tells when the point has waited long enough for its new tables, or nil.
 func (r *run) patience() <-chan time.Time {
-	if w := r.work; w.changes == nil || len(w.changes.New) == 0 || w.late != nil || !catalog.HasPoints(r.job.Backup) || !r.linked() {
+	if w, b := r.work, r.job.Backup; w.changes == nil || len(w.changes.New) == 0 || w.late != nil || b.Frozen || !catalog.HasPoints(b) || !r.linked() {
 		return nil
 	}
 	return time.After(max(time.Duration(r.job.Backup.Request.EveryMs)*time.Millisecond/patienceShare, leastPatience))

@@ -116,7 +116,7 @@ func (r *run) commit(ctx context.Context, store objstore.RetryingStore) error {
 	if r.standing != nil {
 		return r.addPoint()
 	}
-	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}})
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}, Mended: r.mends()})
 }
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.

@@ -3,7 +3,7 @@
 // A backup begins in submit.go. Then run.go takes it through cut.go, copy.go and commit.go, or sweep.go if an
 // attempt is given up. point.go has what a repository adds to those steps, and standing.go how one point follows another.
 // keys.go stores such a point from its changed keys, and hurry.go serves those who need one now. inherit.go and aside.go deal with its new tables.
-// retention.go prunes.
+// search.go finds a point's objects, and records damage. retention.go prunes.
 package backups
 
 import (

@@ -31,8 +31,6 @@ type standing struct {
 	cutFailed bool
 	// readAhead is the last point that [run.readAhead] has tried.
 	readAhead string
-	// lost, if set, says which older object it has missed since its last point.
-	lost string
 }
 
 // A pointCut is what a run remembers of a cut that it has taken.
@@ -51,6 +49,8 @@ type pointCut struct {
 	point   *storedPoint // as far as it has got
 	// find is what the store must have before the point's root is stored, or nil for all that the root names.
 	find []backup.Extent
+	// findsNew says that find has all that the parent does not name.
+	findsNew bool
 }
 
 // untilDue returns how long a standing backup has to wait for its next point.
@@ -270,7 +270,7 @@ func (r *run) noteChecks(step *pb.StepBackup_Commit) {
 		}
 	}
 	if r.linked() {
-		step.ShardsCompared, step.Audit, step.Flaw = int64(len(compared)), cut.audit, cmp.Or(step.Flaw, r.standing.lost)
+		step.ShardsCompared, step.Audit = int64(len(compared)), cut.audit
 	}
 	if cut.point != nil {
 		cut.point.commit = step
@@ -279,7 +279,7 @@ func (r *run) noteChecks(step *pb.StepBackup_Commit) {
 
 // addPoint records a point that is stored, and makes it the one that the next is compared with.
 func (r *run) addPoint() error {
-	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_NextFolder{NextFolder: backup.NewID()}}); err != nil {
+	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_NextFolder{NextFolder: backup.NewID()}, Mended: r.mends()}); err != nil {
 		return err
 	}
 	s := r.standing
@@ -293,7 +293,11 @@ func (r *run) addPoint() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.notes = (backupjob.Notes{}); s.last != nil && s.last.point != nil && s.last.point.commit != nil && !s.last.plan.Lacks() {
-		r.stored = s.last.point
+		point := s.last.point
+		if point.chain = point.attempt; s.last.findsNew && r.stored != nil && r.stored.commit.Point == point.taken.Parent {
+			point.chain = r.stored.chain
+		}
+		r.stored = point
 	}
 	return nil
 }
