@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -241,6 +242,18 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 		counted(len(p.Points), "point"), counted(p.Objects, "object"), units.Size(p.Bytes), counted(p.Kept, "point"))
 }
 
+// sameStore reports whether two valid URLs, as they were typed, plainly name one place. A repository's copy finds out any other way.
+func sameStore(from, to string) bool {
+	from, _ = objstore.NormalizeTyped(from)
+	to, _ = objstore.NormalizeTyped(to)
+	if !objstore.IsFolder(from) || !objstore.IsFolder(to) {
+		return from == to
+	}
+	a, errA := os.Stat(from)
+	b, errB := os.Stat(to)
+	return errA == nil && errB == nil && os.SameFile(a, b)
+}
+
 func newBackupsCopyCommand(env *environment) *cobra.Command {
 	var o repository.CopyOptions
 	command := &cobra.Command{
@@ -257,6 +270,9 @@ TO can then be a --mirror of FROM.`,
 	command.Flags().BoolVar(&o.SkipExisting, "skip-existing", false, "do not read the data of the backups that TO already has, and so miss damage to it")
 	runWithRepository(command, func(ctx context.Context, from objstore.RetryingStore, key *backup.Key, args []string) error {
 		return env.withDestination(ctx, args[1], func(to objstore.RetryingStore, url string) error {
+			if sameStore(args[0], args[1]) {
+				return repository.ErrOntoItself
+			}
 			caveat := ""
 			if o.SkipExisting {
 				caveat = " What it already had was not checked."

@@ -21,6 +21,9 @@ import (
 // rootTries bounds how often a copy stores a point's root. Each prune that had already chosen the point may delete it once.
 const rootTries = 4
 
+// ErrOntoItself means that a copy's two URLs lead to the same objects.
+var ErrOntoItself = errors.New("the source and the destination are the same place, so nothing was copied")
+
 // Copied counts what a copy has stored. Backups counts points, or the single backup. SetAside counts the points that its take-over has set aside.
 type Copied struct{ Backups, Objects, Bytes, SetAside int64 }
 
@@ -103,12 +106,23 @@ func (c *copier) copyRepository(ctx context.Context) error {
 		c.own = Hold{Kind: copyHold, Owner: backup.NewID()}
 		err := c.own.Take(ctx, c.to, nil)
 		if err == nil {
+			err = c.checkApart(ctx)
+		}
+		if err == nil {
 			err = c.copyHeld(ctx)
 		}
 		if err = cmp.Or(err, c.requests.release(ctx, c.to, c.own)); !errors.Is(err, errHoldLost) {
 			return err
 		}
 	}
+}
+
+// checkApart fails if the copy's hold shows in the source too. A source may deny reads of what it lacks, so no error shows anything.
+func (c *copier) checkApart(ctx context.Context) error {
+	if found, _ := exists(ctx, c.from, c.own.object()); found {
+		return ErrOntoItself
+	}
+	return nil
 }
 
 // tryConditionalWrites checks a destination that has yet to get its history, which rests on them.
@@ -160,7 +174,7 @@ func (c *copier) openPresent(ctx context.Context) error {
 	return EachReadable(ctx, c.to, c.key, func(b *backup.Backup) { c.present[b.Point.ID] = b })
 }
 
-// copyPoints copies the source's points. One that is pruned under it may have been replaced by a newer one, so it then looks again.
+// copyPoints copies the source's points, also those that are set aside. One that is pruned under it may have been replaced by a newer one, so it then looks again.
 func (c *copier) copyPoints(ctx context.Context) error {
 	var missed []string
 	for {
@@ -168,7 +182,10 @@ func (c *copier) copyPoints(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		wanted := from.points()
+		if err := c.setAside(ctx, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return !from.SetAside(id) })); err != nil {
+			return err
+		}
+		wanted := from.listed
 		if i := slices.IndexFunc(missed, func(id string) bool { return slices.Contains(wanted, id) }); i >= 0 {
 			return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(missed[i]))
 		}
@@ -221,6 +238,26 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	}
 	c.takeOver, c.source, c.follows = false, from, err == nil && (to.number == 0 || to.continues(from.history))
 	return from, err
+}
+
+// setAside has the destination's history leave out some points before their roots arrive, apart from any that it already counts.
+func (c *copier) setAside(ctx context.Context, ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	_, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
+		own := to.points()
+		aside := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == to.Newest || has(own, id) })
+		if !slices.ContainsFunc(aside, func(id string) bool { return !has(to.Aside, id) }) {
+			return nil, nil
+		} else if err := to.InferTerms(ctx, c.to, c.key); err != nil {
+			return nil, err
+		}
+		h := to.history
+		h.Highest, h.Aside = max(h.Highest, h.Newest), to.asideWith(aside...)
+		return &h, nil
+	})
+	return err
 }
 
 func (c *copier) notDone(ids []string) []string {

@@ -70,7 +70,7 @@ type history struct {
 	// times in which those terms' clusters, or the next owner, may have served. Every later entry keeps both, and every copy passes them on.
 	Replaced []term   `json:"rejected,omitempty"`
 	Overlaps []period `json:"overlaps,omitempty"`
-	// Aside has, in order, points in this store that are not part of the history. Copies do not pass them on.
+	// Aside has, in order, points in this store that are not part of the history. Copies bring them too, and set them aside.
 	Aside []string `json:"aside,omitempty"`
 }
 

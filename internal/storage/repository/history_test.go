@@ -158,8 +158,12 @@ func TestACopyThatTakesOverSetsTheOtherPointsAside(t *testing.T) {
 	for _, id := range []string{between, later} {
 		checkRefuses(t, main, repository.TimeOf(id))
 	}
-	if c := must(repository.Copy(t.Context(), main, offsite, nil)); c.Backups != 0 {
+	if c := must(repository.Copy(t.Context(), main, offsite, nil)); c.Backups != 2 {
 		t.Errorf("the copy back stored %+v", c)
+	}
+	checkNewest(t, offsite, final)
+	for _, id := range []string{between, later} {
+		checkRefuses(t, offsite, repository.TimeOf(id))
 	}
 	must(repository.Prune(t.Context(), main, nil, keepLast(2)))
 	must(repository.Prune(t.Context(), main, nil, keepLast(2)))

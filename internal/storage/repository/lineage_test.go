@@ -292,7 +292,7 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	if len(wanted) == 0 {
 		return
 	}
-	damaged := slices.ContainsFunc(wanted, from.rotten) || slices.ContainsFunc(l.points, to.rotten)
+	damaged := slices.ContainsFunc(l.points, from.rotten) || slices.ContainsFunc(l.points, to.rotten)
 	var puts atomic.Int64
 	life := l.Int64N(24)
 	_, err := repository.CopyWith(l.Context(), from, to.with(func(op, name string) error {
@@ -321,6 +321,8 @@ func (l *lineage) copy(from, to *place, takeOver bool) {
 	maps.DeleteFunc(to.rejected, func(c *change, _ bool) bool { return slices.Contains(to.changes, c) })
 	if now := to.counted(); err == nil && slices.ContainsFunc(wanted, func(c *change) bool { return !slices.Contains(now, c) || to.rotten(c) }) {
 		l.Fatal("the copy lacks a point")
+	} else if err == nil && slices.ContainsFunc(l.points, func(c *change) bool { return from.stores(c) && !to.stores(c) }) {
+		l.Fatal("the copy lacks a point that is set aside")
 	}
 }
 
