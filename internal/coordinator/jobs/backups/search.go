@@ -25,7 +25,7 @@ import (
 
 // A search has looked for all the objects of a standing backup's point, just ahead of a freeze.
 //
-// If it has found them, it counts for a backup that begins within as long as it took. Its own first finds were as old as that when it ended.
+// If it has found them, it counts for one backup that begins within as long as it took. Its own first finds were as old as that when it ended.
 // A later backup searches again, which adds less to the outage than the wait for that backup has.
 type search struct {
 	chain uint64 // see [storedPoint]
@@ -76,15 +76,18 @@ func (rn *Runner) keepSearches(searches map[uint64]search) {
 	}
 }
 
-// searchedAhead reports whether a search ahead of the freeze covers a standing backup's point, for a backup that began at a time.
-func (r *run) searchedAhead(standing *pb.JobRecord, point *storedPoint, began time.Time) bool {
+// useSearch reports whether a search ahead of the freeze covers a standing backup's point, for a backup that began at a time.
+// No other backup can use it then.
+func (r *run) useSearch(standing *pb.JobRecord, point *storedPoint, began time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	theirs := r.runs[standing.Number]
 	if theirs == nil || !point.taken.Frozen || r.mends() {
 		return false
 	}
-	return theirs.searched.found && theirs.searched.chain == point.chain && began.Before(theirs.searched.until)
+	done := theirs.searched
+	theirs.searched = search{}
+	return done.found && done.chain == point.chain && began.Before(done.until)
 }
 
 // findObjects finds the root of a standing backup's point and, unless that is done, every object. It holds the point, as that job goes on.
