@@ -2149,7 +2149,7 @@ type Following struct {
 	// It has been told to open its tables, and whether without a look at the store.
 	Promoted bool `protobuf:"varint,6,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	Now      bool `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
-	// The source was frozen when the applied point was taken, so that point has every write that it had acknowledged.
+	// The source was frozen when the applied point was taken. It may have been unfrozen since.
 	Frozen bool `protobuf:"varint,8,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Its promotion is to make this cluster the repository's owner, and has done so. If not yet, the next backup there does.
 	TakesOver bool `protobuf:"varint,9,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
@@ -2162,7 +2162,9 @@ type Following struct {
 	// The bytes that the leading coordinator has had its nodes download for patches.
 	PatchStoreBytes int64 `protobuf:"varint,33,opt,name=patch_store_bytes,json=patchStoreBytes,proto3" json:"patch_store_bytes,omitempty"`
 	// Says which tables the source's backup was told to leave out of the applied point, if any.
-	Scope         string `protobuf:"bytes,34,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope string `protobuf:"bytes,34,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The source adds its points at none of the standby's URLs, so those may lag.
+	OnlyCopies    bool `protobuf:"varint,35,opt,name=only_copies,json=onlyCopies,proto3" json:"only_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,6 +2302,13 @@ func (x *Following) GetScope() string {
 		return x.Scope
 	}
 	return ""
+}
+
+func (x *Following) GetOnlyCopies() bool {
+	if x != nil {
+		return x.OnlyCopies
+	}
+	return false
 }
 
 // Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
@@ -3131,6 +3140,8 @@ type ControlJobRequest struct {
 	Rehearsal bool `protobuf:"varint,701,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// With `now`: open the tables even if some may not be at that point.
 	Force bool `protobuf:"varint,705,opt,name=force,proto3" json:"force,omitempty"`
+	// With ACTION_PROMOTE: go ahead although only copies of the repository can be read, which may lag.
+	FromCopy bool `protobuf:"varint,706,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
 	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
 	Discard bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
 	// With `from`, as in RestoreRequest.
@@ -3249,6 +3260,13 @@ func (x *ControlJobRequest) GetRehearsal() bool {
 func (x *ControlJobRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetFromCopy() bool {
+	if x != nil {
+		return x.FromCopy
 	}
 	return false
 }
@@ -6723,7 +6741,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
 	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
 	"\astandby\x18\xbd\x05 \x01(\tR\astandby\x121\n" +
-	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\"\xbb\x03\n" +
+	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\"\xdc\x03\n" +
 	"\tFollowing\x12!\n" +
 	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
 	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
@@ -6742,7 +6760,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05flaws\x18\x1f \x01(\x03R\x05flaws\x12\x14\n" +
 	"\x05doubt\x18  \x01(\tR\x05doubt\x12*\n" +
 	"\x11patch_store_bytes\x18! \x01(\x03R\x0fpatchStoreBytes\x12\x14\n" +
-	"\x05scope\x18\" \x01(\tR\x05scope\"N\n" +
+	"\x05scope\x18\" \x01(\tR\x05scope\x12\x1f\n" +
+	"\vonly_copies\x18# \x01(\bR\n" +
+	"onlyCopies\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +
@@ -6802,7 +6822,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\x8e\x05\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xac\x05\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -6817,7 +6837,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fwithout_hold\x18\x85\x05 \x01(\bR\vwithoutHold\x12\x11\n" +
 	"\x03now\x18\xbc\x05 \x01(\bR\x03now\x12\x1d\n" +
 	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x15\n" +
-	"\x05force\x18\xc1\x05 \x01(\bR\x05force\x12\x19\n" +
+	"\x05force\x18\xc1\x05 \x01(\bR\x05force\x12\x1c\n" +
+	"\tfrom_copy\x18\xc2\x05 \x01(\bR\bfromCopy\x12\x19\n" +
 	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\x12;\n" +
 	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xbb\x01\n" +
 	"\x06Action\x12\x16\n" +

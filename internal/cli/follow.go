@@ -109,6 +109,9 @@ func (env *environment) awaitJob(ctx context.Context, a *admin, job *api.Job, sa
 			return nil, fmt.Errorf("job %s is gone, and another job has its id, as when the cluster is put back on a snapshot or replaced; see `longshore jobs`", job.Id)
 		case err == nil:
 			job = latest
+		case ctx.Err() != nil && awaitsPromotion(job):
+			return nil, fmt.Errorf("detached from job %s, whose promotion goes on and will open its tables; come back with `%s`, or call it off with `%s`",
+				job.Id, env.jobCommand("wait", job), env.jobCommand("cancel", job))
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("detached from job %s, which goes on; come back with `%s`, or stop it with `%s`",
 				job.Id, env.jobCommand("wait", job), env.jobCommand("cancel", job))

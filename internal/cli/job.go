@@ -180,6 +180,9 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		if before.GetState() == api.JobCancelled && job.State == api.JobCancelled {
 			return env.result(objectOf(job), "Job %s was already cancelled. `longshore jobs` shows which are running.", printable(job.Id))
 		}
+		if awaitsPromotion(job) {
+			limit += ", and being promoted"
+		}
 		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)
 	})
 	return command

@@ -22,6 +22,7 @@ func newJobPromoteCommand(env *environment) *cobra.Command {
 
 The standby first takes the repository over, so that the old cluster can add no more points, and this one's
 next backup needs no flag. A rehearsal takes nothing over, and nor does a standby of only some tables.
+A standby that can read only a copy of the repository needs --from-copy, since the copy may lag.
 If the store is lost too, --now opens the last point that the standby has applied.`,
 		Example: "  longshore job promote standby\n  longshore job promote standby --now\n  longshore job promote drill --rehearsal",
 		Args:    cobra.ExactArgs(1),
@@ -43,6 +44,7 @@ If the store is lost too, --now opens the last point that the standby has applie
 	command.Flags().BoolVar(&request.Now, "now", false, "ask no store, and open the last point that the standby has applied")
 	command.Flags().BoolVar(&request.Force, "force", false, "with --now, open the tables even if some may not be at that point")
 	command.Flags().BoolVar(&request.Rehearsal, "rehearsal", false, "this is a drill: leave the repository to its owner")
+	command.Flags().BoolVar(&request.FromCopy, "from-copy", false, "if only copies of the repository can be read, open their newest point and take the first over")
 	follow.add(command)
 	return command
 }
@@ -51,6 +53,11 @@ If the store is lost too, --now opens the last point that the standby has applie
 var standbySteps = map[string]string{
 	"plan": "reads the point's manifest", "stage": "downloads the point's changes", "compare": "compares its tables with the point",
 	"patch": "writes the point's changes", "promote": "opens its tables",
+}
+
+// awaitsPromotion reports whether a job is a standby that has been told to open its tables, and has yet to begin.
+func awaitsPromotion(job *api.Job) bool {
+	return job.Following.GetPromoted() && job.TablesDone == 0 && !job.Ended()
 }
 
 // describeFollowing says how old a standby's data is, and how far the repository is ahead.
@@ -68,6 +75,12 @@ func describeFollowing(job *api.Job, now time.Time) string {
 		text += fmt.Sprintf(", and the repository had no later point %s ago", looked)
 	default:
 		text += fmt.Sprintf(", and %s behind point %s, the newest %s ago", span(f.BehindSeconds), f.NewestPoint, looked)
+	}
+	if f.OnlyCopies {
+		text += "; it follows a copy, which may lag"
+	}
+	if awaitsPromotion(job) {
+		text += "; it is being promoted"
 	}
 	return text
 }
@@ -95,11 +108,13 @@ func summarizeFollowing(f *facts, job *api.Job) {
 // summarizePromotion says whether writes may have been left behind, and who owns the repository.
 func summarizePromotion(f *facts, following *api.Following) {
 	if following.Frozen {
-		f.add("Source", "frozen at that point, which has every write that it had acknowledged to these tables, unless it has been unfrozen since")
+		f.add("Source", "frozen at that point, which has every write that it had acknowledged only if `As of` is later than the time that its last `freeze` printed")
 	} else {
 		f.add("Source", "not frozen at that point, so any later writes are not here")
 	}
 	switch {
+	case following.TookOver && following.OnlyCopies:
+		f.add("Backups", "the promotion took over only a copy of the repository; the old cluster can still add points to its own")
 	case following.TookOver:
 		f.add("Backups", "the promotion took the repository over, so only this cluster can add points")
 	case following.TakesOver:

@@ -27,9 +27,12 @@ func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.Fr
 	if err != nil {
 		return nil, err
 	}
-	stored := jobs.Get(l.host, (*health.View).StoredFreezes)
+	stored, frozen := jobs.Get(l.host, (*health.View).StoredFreezes), jobs.Get(l.host, (*health.View).Frozen)
 	if err := l.commitOnce(ctx, r, &pb.Command{Kind: &pb.Command_SetFrozen{SetFrozen: &pb.SetFrozen{Frozen: !r.Unfreeze, Stored: stored}}}); err != nil {
 		return nil, err
+	}
+	if r.Unfreeze && frozen {
+		l.host.Read(l.backups.AddPointsNow)
 	}
 	count, err := l.awaitFreeze(ctx, !r.Unfreeze)
 	if err == nil && !r.Unfreeze {

@@ -24,6 +24,13 @@ Each rule is followed by the bugs that taught it.
   - [`--as-of` passed the end of a copy](../bugs/as-of-passes-the-end-of-a-copy.md)
   - [`--as-of` gave a replaced cluster's point](../bugs/as-of-infers-who-served.md)
   - [An early take-over hid the tables that were not restored](../bugs/early-take-over-hides-tables.md)
+  - [A promotion took a copy for the repository](../bugs/promotion-takes-a-copy-for-the-repository.md)
+  - [A promoted cluster became its own repository's standby](../bugs/owner-follows-its-own-repository.md)
+  - [After a power cut, `status` hid the failover](../bugs/power-cut-hides-a-failover.md)
+  - [A failback deleted tables of the cluster's own](../bugs/failback-deletes-own-tables.md)
+  - [A failback advised discarding writes that it could not check](../bugs/failed-check-advises-a-discard.md)
+  - [The `Source` line was no proof](../bugs/source-line-is-no-proof.md)
+  - [`status` hid a waiting promotion](../bugs/status-hides-a-waiting-promotion.md)
   - [An object without the key chose an old point](../bugs/altered-history-chooses-an-old-point.md)
 - **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
   - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)

@@ -109,12 +109,15 @@ func TestAFailbackDoesNotTrustAPointOfAnEarlierFreeze(t *testing.T) {
 		s.Run("backup", "--repo", s.url, "--id", "last", "--detach")
 		time.Sleep(2 * time.Second)
 		s.Run("unfreeze")
-		s.put("a", "between", "acknowledged")
+		for i := range 4 { // too much for the point that the unfreeze has asked for to come first
+			s.put("a", fmt.Sprint("between", i), fmt.Sprintf("%x", w.Random.Perm(20_000)))
+		}
 		s.Run("freeze", "--now")
 		if job := jobNamed(s.Cluster, "last"); job.Ended() {
 			w.Fatalf("the backup was too quick: %v", job)
 		}
 		s.Run("job", "wait", "last")
+		s.Run("job", "cancel", "standing")
 		c.Run("job", "promote", "standby")
 		c.Run("backup", "--repo", s.url)
 		refused(s.Start(append([]string{"restore", s.url}, failBack...)...), w, "--discard-writes")
@@ -185,8 +188,7 @@ func TestAFailbackDiscardsNoWriteThatReachedNoPoint(t *testing.T) {
 				case "none is left":
 					s.put("a", "key", "a")
 					s.put("d", "key", "unsaved")
-					try()
-					s.Run("table", "drop", "d", "--yes")
+					next.now["d"] = s.now["d"] // it is in no point, so it stays
 				case "saved":
 					s.Run("freeze")
 					s.Run("backup", "--to", w.Store.URL("part"), "--tables", "b")

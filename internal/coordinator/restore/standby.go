@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +42,11 @@ func ShownPoint(job *pb.JobRecord) string {
 	return job.Point
 }
 
+// FollowsCopies reports whether all of a standby's locations were copies when it last saw them.
+func FollowsCopies(job *pb.JobRecord) bool {
+	return !slices.ContainsFunc(job.URLs(), func(url string) bool { return !slices.Contains(job.Following.Copies.GetUrls(), url) })
+}
+
 // StandbyProgress describes a standby. While it loads tables, its bytes, shards and pace are those of the load.
 func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api.Job {
 	f := job.Following
@@ -53,6 +59,7 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
 			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
 			ReadBacks: f.ReadBack.GetPasses(), Flaws: f.ReadBack.GetFlaws(), Doubt: f.Doubt, PatchStoreBytes: notes.StoreBytes, Scope: f.Scope,
+			OnlyCopies: FollowsCopies(job),
 		},
 	}
 	if notes.Newest != "" {
@@ -99,6 +106,9 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	}
 	if notes.Trouble != "" {
 		p.State, p.Reason = api.JobPaused, notes.Trouble
+	}
+	if notes.Trouble != "" && f.Stage == pb.Following_CATCHING_UP {
+		p.Reason = fmt.Sprintf("a promotion is waiting, and opens the tables once the job goes on, unless `longshore job cancel %s` first calls it off: %s", job.Id, p.Reason)
 	}
 	return p
 }

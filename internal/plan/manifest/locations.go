@@ -88,8 +88,28 @@ func (at Identity) Rejects(point string) bool {
 	return at.state != nil && (at.state.Disputed(point) || at.state.SetAside(point))
 }
 
-// IsCopy reports whether `backups copy` has filled the location, so that no cluster adds to it.
-func (at Identity) IsCopy() bool { return at.state != nil && at.state.Copied != "" }
+// OwnerCluster returns the cluster that the location's history names as the owner, or "".
+func (at Identity) OwnerCluster() string {
+	if at.state == nil {
+		return ""
+	}
+	return at.state.OwnerCluster()
+}
+
+// IsCopy reports whether the location's history shows that its owner adds points at another URL.
+func (at Identity) IsCopy() bool { return at.state != nil && at.home == repository.NotHome }
+
+// Home returns the location with the chosen point at which the repository's owner adds points. A history of an earlier release
+// may fit several, and then shows none.
+func Home(found []Identity) (home Identity, known bool) {
+	fit := slices.DeleteFunc(slices.Clone(found), func(at Identity) bool { return at.Err != nil || at.state == nil || at.IsCopy() })
+	if i := slices.IndexFunc(fit, func(at Identity) bool { return at.home == repository.IsHome }); i >= 0 {
+		return fit[i], true
+	} else if len(fit) == 1 {
+		return fit[0], true
+	}
+	return Identity{}, false
+}
 
 // Silent reports whether the location has failed to show what it holds.
 func (at Identity) Silent() bool { return at.Err != nil && !at.Lags() && !at.empty }

@@ -192,7 +192,7 @@ function notices(job, now) {
   if (following && job.state === "succeeded") {
     texts.push(
       following.frozen
-        ? ["succeeded", "The source was frozen at that point, which has every write that it had acknowledged."]
+        ? ["succeeded", "The source was frozen at that point, which has every write that it had acknowledged unless it was unfrozen afterwards."]
         : ["paused", "The source was not frozen at that point, so any later writes are not here."],
       ["paused", following.now ? "It was opened without a look at the repository, which may have later points." : ""],
     );

@@ -48,21 +48,27 @@ func (rn *Runner) NoteOriginal() error {
 	return rn.noteLocks(true)
 }
 
-// usePromotion takes a repository over for a standby that could not do so when it was promoted, unless the owner has changed since.
-// That works once, as a copy may bring the source's tenure back, and only while the cluster has a table that the promotion opened.
-func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
-	var (
-		standby uint64
-		from    string
-	)
+// PromotedFrom returns a standby that could not take a repository over when it was promoted, and the tenure that it had followed.
+// That is empty if there is none, or if the cluster no longer has a table that the promotion opened.
+func (rn *Runner) PromotedFrom(url string) (standby uint64, tenure string) {
 	rn.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
 			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && slices.Contains(job.URLs(), url) {
-				standby, from = job.Number, f.Owner
+				standby, tenure = job.Number, f.Owner
 			}
 		}
 	})
-	if from == "" || !rn.isOriginal() || !rn.servesTableOf(standby) {
+	if tenure == "" || !rn.servesTableOf(standby) {
+		return 0, ""
+	}
+	return standby, tenure
+}
+
+// usePromotion takes a repository over for such a standby, unless the owner has changed since.
+// That works once, as a copy may bring the source's tenure back.
+func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
+	standby, from := rn.PromotedFrom(url)
+	if from == "" || !rn.isOriginal() {
 		return nil
 	}
 	if err := rn.follower(url).TakeOver(ctx, store, key, from); err != nil && !errors.Is(err, repository.ErrNotOwner) { // the job will say who owns it
@@ -79,4 +85,16 @@ func (rn *Runner) servesTableOf(job uint64) bool {
 		}
 	}
 	return false
+}
+
+// AddPointsNow has each standing backup add a point without waiting for its interval. After a freeze has ended,
+// that takes the place of a point which says that it has every write.
+func (rn *Runner) AddPointsNow(v *health.View) {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	for _, job := range v.RunningBackups() {
+		if r := rn.runs[job.Number]; r != nil && addsPoints(job) {
+			r.wanted = max(r.wanted, job.Backup.Attempt+1)
+		}
+	}
 }

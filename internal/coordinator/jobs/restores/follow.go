@@ -56,8 +56,8 @@ type follower struct {
 	// suspects are the tables whose changes have not led to a point's totals.
 	suspects      map[uint64]bool
 	readBackAfter time.Time
-	// listed has the newest point's tables, if that has been needed to tell which live ones to adopt.
-	listed map[string]backup.Table
+	// isOwn tells which live tables not to adopt, once that has been needed.
+	isOwn func(*pb.TableRecord) bool
 	// needed is the point to hold. It is guarded by mu.
 	needed string
 }
@@ -228,7 +228,16 @@ func (f *follower) promote(ctx context.Context, newest located) error {
 		return err
 	}
 	state := f.job.Following
+	lacks := state.Frozen && !state.Rehearsal && lacksSelected(f.job)
 	switch claims := catalog.TakesOver(f.job) && !f.goal.unclaimed; {
+	case !newest.atHome && !state.Rehearsal && !f.mayUseCopy():
+		return notAtHome(f.job)
+	case !newest.atHome && !state.Rehearsal && !restore.FollowsCopies(f.job): // so that the summary claims no more than a copy
+		return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Copies{Copies: &pb.Urls{Urls: f.job.URLs()}}})
+	case lacks && newest.point != f.whole:
+		return f.fetch(newest)
+	case lacks:
+		return fmt.Errorf("the source was frozen for a move, but point %s is partial and lacks some of its tables; add a whole point, or "+advice, f.job.Point, f.job.Id, " --now")
 	case claims && state.Claimed < state.Promotions:
 		if err := f.takeOver(ctx, newest.home.URL); !errors.Is(err, repository.ErrNotOwner) {
 			return err
@@ -240,6 +249,20 @@ func (f *follower) promote(ctx context.Context, newest located) error {
 		return f.fetch(newest)
 	}
 	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Open{Open: state.Promotions}})
+}
+
+// lacksSelected reports whether a standby's point may have left out a table that it selects.
+func lacksSelected(job *pb.JobRecord) bool {
+	missing := job.BackupLacks
+	selected, err := backup.Selection{Include: job.Request.Tables, Exclude: job.Request.Exclude}.Matcher()
+	return err != nil || missing.GetCount() > int64(len(missing.GetNames())) || slices.ContainsFunc(missing.GetNames(), selected)
+}
+
+// mayUseCopy reports whether an operator has allowed the present promotion from a copy.
+func (f *follower) mayUseCopy() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.job.Following.Stage == pb.Following_CATCHING_UP && f.fromCopy[f.job.Number] == f.job.Following.Promotions
 }
 
 // takeOver does not wait long for the store. The tables must open all the same, and the cluster's next backup tries again.
@@ -336,29 +359,30 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	return newest, checkFollowable(newest)
 }
 
-// noteCopies records which locations are copies, for when they fall silent.
+// noteCopies records which locations are copies, for when they fall silent. One that this cluster has taken over stays what it was.
 func (f *follower) noteCopies(found []manifest.Identity) error {
-	known, copies := f.job.Following.Copies.GetUrls(), &pb.Urls{}
+	known, copies, own := f.job.Following.Copies.GetUrls(), &pb.Urls{}, f.clusterID()
 	for _, at := range found {
-		if at.IsCopy() || !at.ShowedHistory() && slices.Contains(known, at.URL) {
+		unchanged := !at.ShowedHistory() || at.OwnerCluster() == own && f.job.Following.Source != own
+		if at.IsCopy() || unchanged && slices.Contains(known, at.URL) {
 			copies.Urls = append(copies.Urls, at.URL)
 		}
 	}
-	if slices.Equal(known, copies.Urls) {
+	if slices.Equal(known, copies.Urls) || f.mayUseCopy() {
 		return nil
 	}
 	return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Copies{Copies: copies}})
 }
 
 // withoutSilent leaves out the silent locations that need not count. Until a promotion, any later point is better than none.
-// Then only a copy may be passed over, as it is never ahead of its original. A location that another program fills looks like an original.
+// Then only a copy may be passed over, as it is never ahead of its original, unless an operator has said that any will do.
 func (f *follower) withoutSilent(found []manifest.Identity) []manifest.Identity {
-	following := f.job.Following.Stage == pb.Following_FOLLOWING
-	if !slices.ContainsFunc(found, func(at manifest.Identity) bool { return at.Err == nil && (following || !at.IsCopy()) }) {
+	anyWillDo := f.job.Following.Stage == pb.Following_FOLLOWING || f.mayUseCopy()
+	if !slices.ContainsFunc(found, func(at manifest.Identity) bool { return at.Err == nil && (anyWillDo || !at.IsCopy()) }) {
 		return found
 	}
 	return slices.DeleteFunc(found, func(at manifest.Identity) bool {
-		return at.Silent() && !at.ShowedHistory() && (following || slices.Contains(f.job.Following.Copies.GetUrls(), at.URL))
+		return at.Silent() && !at.ShowedHistory() && (anyWillDo || slices.Contains(f.job.Following.Copies.GetUrls(), at.URL))
 	})
 }
 

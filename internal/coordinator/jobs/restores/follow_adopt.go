@@ -13,7 +13,6 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -41,15 +40,14 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 			open = append(open, t)
 		}
 	}
-	if r.DiscardWrites {
-		if open, err = f.withoutOwn(open); err != nil {
-			return 0, err
-		}
+	if f.isOwn == nil && len(open) > 0 {
+		return 0, f.lasting(f.findOwn)
 	}
+	open = slices.DeleteFunc(open, f.isOwn)
 	if len(open) > 0 {
 		return 100 * time.Millisecond, f.close(open)
 	}
-	f.listed = nil
+	f.isOwn = nil
 	defer f.enter("")
 	return 0, f.lasting(func(ctx context.Context) error {
 		step := &pb.StepStandby{Step: &pb.StepStandby_Adopted{Adopted: true}}
@@ -58,66 +56,21 @@ func (f *follower) adopt() (rest time.Duration, _ error) {
 			if err := cmp.Or(f.Informed(ctx), f.checkSaved(ctx, closed)); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
-				step.Step = &pb.StepStandby_Refuse{Refuse: pb.Sendable(fmt.Sprintf("its tables' writes may not be saved, so nothing was changed: %s; "+
-					"save them with `longshore freeze` and `longshore backup --to URL`, or give them up with --discard-writes", status.Convert(err).Message()))}
+				step.Step = &pb.StepStandby_Refuse{Refuse: pb.Sendable(explainUnsaved(err))}
 			}
 		}
 		return f.advance(step)
 	})
 }
 
-// withoutOwn leaves out the tables that have nothing to do with the repository, since to discard writes is no word to delete those.
-// They were not restored from there under their names, no backup to there has selected them, and its newest point lacks them.
-func (f *follower) withoutOwn(tables []*pb.TableRecord) ([]*pb.TableRecord, error) {
-	here := func(url string) bool { return slices.Contains(f.job.URLs(), url) }
-	restored, backedUp := map[uint64]bool{}, []func(*pb.TableRecord) bool{}
-	f.Read(func(v *health.View) {
-		for _, job := range v.Jobs() {
-			if b := job.Backup.GetRequest(); b == nil {
-				restored[job.Number] = job.Request.GetPrefix() == f.job.Request.Prefix && slices.ContainsFunc(job.URLs(), here)
-				if restored[job.Number] && job.GetFollowing().GetPoints() > 0 { // that standby has taken what the earlier backups had
-					backedUp = nil
-				}
-			} else if selects, err := (backup.Selection{Include: b.Tables, Exclude: b.Exclude}).Matcher(); err == nil && here(b.Url) &&
-				(job.State == pb.JobRecord_SUCCEEDED || catalog.HasPoints(job.Backup)) {
-				until := cmp.Or(job.EndedMs, math.MaxInt64)
-				backedUp = append(backedUp, func(t *pb.TableRecord) bool { return t.OpenedMs <= until && selects(t.Name) })
-			}
-		}
-	})
-	unrelated := func(t *pb.TableRecord) bool {
-		return t.Standby == 0 && (!restored[t.Job] || t.Name != cmp.Or(t.RestoredName, t.Name)) && !slices.ContainsFunc(backedUp, func(selected func(*pb.TableRecord) bool) bool { return selected(t) })
+// explainUnsaved words a failure of checkSaved. Only one that has shown something offers to discard writes.
+func explainUnsaved(err error) string {
+	why := status.Convert(err).Message()
+	if !showsUnsaved(err) {
+		return "it could not check that its tables' writes are saved, so nothing was changed: " + why + "; mend that, and repeat the command"
 	}
-	var err error
-	if f.listed == nil && slices.ContainsFunc(tables, unrelated) {
-		err = f.lasting(func(ctx context.Context) (err error) {
-			f.listed, err = f.newestTables(ctx)
-			return err
-		})
-		if f.listed == nil {
-			return nil, cmp.Or(err, context.Canceled)
-		}
-	}
-	return slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return unrelated(t) && f.listed[t.Name].Name == "" }), err
-}
-
-// newestTables returns those of the repository's newest point, by their names in the cluster.
-func (f *follower) newestTables(ctx context.Context) (map[string]backup.Table, error) {
-	at, err := f.look(ctx)
-	if err != nil {
-		return nil, err
-	}
-	points := f.openPoints(ctx, at)
-	defer points.Close()
-	newest, err := points.Open(ctx, at.point)
-	if err != nil {
-		return nil, err
-	}
-	tables, err := tablesByName(ctx, newest, f.job.Request.Prefix)
-	if err != nil {
-		return nil, err
-	}
-	return tables, nil
+	return "its tables' writes may not be saved, so nothing was changed: " + why +
+		"; save them with `longshore freeze` and `longshore backup --to URL`, or give them up with --discard-writes"
 }
 
 // close fences those of some tables that are ready for that.

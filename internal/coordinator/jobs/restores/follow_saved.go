@@ -42,6 +42,11 @@ type saving struct {
 	prefix string
 }
 
+// unsaved marks a check that has shown that no backup stands in for the tables, unlike one that could not be made.
+type unsaved struct{ error }
+
+func showsUnsaved(err error) bool { return errors.As(err, new(unsaved)) || damagedOrGone(err) }
+
 // checkSaved says why the writes to some tables are not known to be saved, or is nil.
 func (f *follower) checkSaved(ctx context.Context, tables []*pb.TableRecord) error {
 	var points []saving
@@ -56,7 +61,7 @@ func (f *follower) checkSaved(ctx context.Context, tables []*pb.TableRecord) err
 			}
 		}
 	})
-	why := errors.New("the repository has no point of this cluster's tables")
+	var why error = unsaved{errors.New("the repository has no point of this cluster's tables")}
 	if frozen != nil {
 		request := &api.RestoreRequest{Url: frozen.Url, Plaintext: frozen.Plaintext, RateLimit: f.job.RateLimit, Token: f.job.Request.Token}
 		if why = f.checkSaving(ctx, saving{request: request, point: frozen.Point, digest: frozen.Digest}, tables); why == nil {
@@ -66,7 +71,11 @@ func (f *follower) checkSaved(ctx context.Context, tables []*pb.TableRecord) err
 	}
 	slices.SortFunc(points, func(a, b saving) int { return strings.Compare(b.point, a.point) })
 	for _, s := range points {
-		if err := f.checkSaving(ctx, s, tables); !errors.Is(err, repository.ErrNoPoint) {
+		switch err := f.checkSaving(ctx, s, tables); {
+		case errors.Is(err, repository.ErrNoPoint):
+		case err != nil && !showsUnsaved(why): // the frozen backup may yet do
+			return why
+		default:
 			return err
 		}
 	}
@@ -78,7 +87,7 @@ func (f *follower) checkSaving(ctx context.Context, s saving, live []*pb.TableRe
 	if err != nil {
 		return err
 	} else if s.digest != nil && !bytes.Equal(s.digest, found.digest) {
-		return errors.New("another backup has taken its place")
+		return unsaved{errors.New("another backup has taken its place")}
 	}
 	defer f.releaseHolds(s.request, found.urls, 0)
 	return f.openComparison(ctx, s.request, found, restoreHold(s.request), func(c *comparison) error {
@@ -117,14 +126,14 @@ func (f *follower) checkSame(ctx context.Context, c *comparison, ranges []diff.R
 	names := map[uint64]string{}
 	for _, t := range live {
 		if names[t.Id] = t.Name; t.Doubt == pb.Doubt_DOUBT_RELOAD {
-			return fmt.Errorf("table %q has a shard with no whole copy, so it cannot be compared with the last point that this cluster had", t.Name)
+			return unsaved{fmt.Errorf("table %q has a shard with no whole copy, so it cannot be compared with the last point that this cluster had", t.Name)}
 		}
 	}
 	work := compareWork(&pb.CompareRequest{Source: c.source, CountOnly: true})
 	work.Take = func(part *parts.Part, _ string, reply *pb.CompareResponse) ([]byte, error) {
 		f.moved("", reply.DownloadedBytes)
 		if result := diff.ResultOf(reply.Result); result.Writes() > 0 {
-			return nil, fmt.Errorf("table %q has writes that are not in point %s, the last that this cluster had", names[part.Table], c.found.point)
+			return nil, unsaved{fmt.Errorf("table %q has writes that are not in point %s, the last that this cluster had", names[part.Table], c.found.point)}
 		}
 		return reply.Next, nil
 	}
@@ -195,7 +204,7 @@ func (f *follower) check(ctx context.Context, request *pb.CheckRequest, turn int
 			f.moved("", 0)
 			return nil
 		} else if status.Code(err) == codes.DataLoss {
-			break
+			return unsaved{errors.New(status.Convert(err).Message())}
 		}
 	}
 	return errors.New(status.Convert(err).Message())

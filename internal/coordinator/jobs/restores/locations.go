@@ -48,8 +48,9 @@ type located struct {
 	only   func(name string) bool // as in manifest.Request
 	// followed says that a standby has begun with an earlier point, so its patterns need no longer all match.
 	followed bool
-	// home is the first of urls that is no copy, or else the first of all.
+	// home is where the repository's owner adds points, if atHome is set. Otherwise it is the first of urls, which may all lag.
 	home       manifest.Identity
+	atHome     bool
 	unreadable []string            // a sentence for each location that is left out of urls
 	failed     []manifest.Identity // those locations
 }
@@ -87,6 +88,7 @@ func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice re
 func (rn *Runner) locateAmong(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, identities []manifest.Identity, followed bool) (found located, _ error) {
 	var firstErr error
 	found.followed = followed
+	found.home, found.atHome = manifest.Home(identities)
 	options, key := objstore.Options{Dial: rn.Dial}, rn.KeyFor(r.Plaintext)
 	if choice.ID == "" {
 		if err := manifest.CheckChoice(ctx, identities, options, key, backup.Selection{Include: r.Tables, Exclude: r.Exclude, Lenient: followed}, r.Follow); err != nil {
@@ -102,7 +104,7 @@ func (rn *Runner) locateAmong(ctx context.Context, r *api.RestoreRequest, choice
 			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
 				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Backup.Digest[:], found.digest)
 		default:
-			if found.urls == nil || found.home.IsCopy() && !at.IsCopy() {
+			if found.urls == nil && !found.atHome {
 				found.home = at
 			}
 			found.urls, found.digest, found.root = append(found.urls, at.URL), at.Backup.Digest[:], at.Backup

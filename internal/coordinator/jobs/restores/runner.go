@@ -14,6 +14,7 @@
 //
 //	follow.go           look for a new point, and carry out a promotion
 //	follow_adopt.go     with --replace, first take the live tables from their clients
+//	follow_own.go       except the cluster's own
 //	follow_saved.go     and find their writes saved
 //	follow_point.go     match the point's tables, and start such a restore of those that are lacking
 //	follow_stage.go     find the others' changes, and check that they add up
@@ -44,18 +45,22 @@ type Runner struct {
 	mu        sync.Mutex
 	runs      map[uint64]*run      // by job
 	followers map[uint64]*follower // by job
+	// fromCopy has, by standby, the number of its promotion that an operator has allowed from a copy. A new leader must be told again.
+	fromCopy map[uint64]uint64
 }
 
 // An Owner makes the cluster the owner of the repository that a standby has followed. The runner of backups is one.
 type Owner interface {
 	TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error
 	NoteOriginal() error
+	// PromotedFrom returns the tenure at a URL that the next backup there would take over, for an earlier promotion, or "".
+	PromotedFrom(url string) (standby uint64, tenure string)
 	NoteUnwritten(ctx context.Context, standby *pb.JobRecord)
 }
 
 // NewRunner returns a Runner that has no jobs yet.
 func NewRunner(host jobs.Host, owner Owner) *Runner {
-	return &Runner{Host: host, owner: owner, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}, followers: map[uint64]*follower{}}
+	return &Runner{Host: host, owner: owner, submitting: make(chan struct{}, 1), listing: make(chan struct{}, listers), runs: map[uint64]*run{}, followers: map[uint64]*follower{}, fromCopy: map[uint64]uint64{}}
 }
 
 // Inherit carries on the restores of earlier leaders.

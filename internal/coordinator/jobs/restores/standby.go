@@ -31,8 +31,12 @@ func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.Resto
 		Id: s.r.Id, Request: s.r, RateLimit: s.r.RateLimit, Prefer: s.r.Prefer, SubmittedMs: s.submitted.UnixMilli(),
 		Following: &pb.Following{Source: s.found.root.Point.Cluster},
 	}
-	response := &api.RestoreResponse{Unreadable: s.found.unreadable}
-	err := s.planInTurn(func() error {
+	warnings, err := s.standbyWarnings(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	response := &api.RestoreResponse{Unreadable: s.found.unreadable, Warnings: warnings}
+	err = s.planInTurn(func() error {
 		if repeated, attached, err := s.attach(ctx, s.r, func() (located, error) { return s.found, nil }); repeated != nil || err != nil {
 			job, response = repeated, attached
 			return err
@@ -41,8 +45,8 @@ func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.Resto
 			return err
 		}
 		if s.r.Replace { // it needs no room for the tables that the cluster has
-			if job.Following.Source == s.clusterID() {
-				return errors.New("the repository's newest point is this cluster's own, so there is nothing to follow; first run `longshore backup --repo` on the cluster that serves now")
+			if err := s.checkNotServing(); err != nil {
+				return err
 			}
 		} else if _, err := s.scatterAll(s.r, s.m.Split.Shards); err != nil {
 			return err
@@ -57,6 +61,41 @@ func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.Resto
 		return nil
 	})
 	return job, response, err
+}
+
+// checkNotServing refuses to make a standby of the cluster that has last taken the repository's place, as after a wrong --cluster.
+func (s *submission) checkNotServing() error {
+	const advice = "so there is nothing to follow; check --cluster, or first run `longshore backup --repo` on the cluster that serves now"
+	own, newest := s.clusterID(), s.found.root.Point
+	if newest.Cluster == own {
+		return errors.New("the repository's newest point is this cluster's own, " + advice)
+	} else if s.found.home.OwnerCluster() == own {
+		return errors.New("this cluster owns the repository, " + advice)
+	}
+	for _, url := range requestURLs(s.r) { // the old cluster may be serving again, so only writes that would be lost count
+		if _, tenure := s.owner.PromotedFrom(url); s.r.DiscardWrites && tenure != "" && tenure == s.found.home.Tenure(newest.Cluster) {
+			return errors.New("this cluster was promoted in place of the repository's owner, and has not backed up since; check --cluster, " +
+				"or if that promotion was a mistake, save its writes with `longshore freeze` and `longshore backup --to URL`, and leave out --discard-writes")
+		}
+	}
+	return nil
+}
+
+// standbyWarnings says what an operator would otherwise learn only at the promotion.
+func (s *submission) standbyWarnings(ctx context.Context) (warnings []string, err error) {
+	if s.r.Replace {
+		warnings, err = s.describeUnlisted(ctx)
+	}
+	if !s.found.atHome {
+		warnings = append(warnings, "the source adds its points at none of the URLs that have answered, so they may lag, and a promotion from them needs --from-copy")
+	}
+	return warnings, err
+}
+
+// notAtHome is the refusal of a promotion that cannot show its point to be the source's last.
+func notAtHome(job *pb.JobRecord) error {
+	return fmt.Errorf("job %s reads only copies of the repository, or reads it under another URL than the source's, so it may lack later points, even if the source is frozen; "+
+		"finish any copy, and then open its newest point with `longshore job promote %[1]s --from-copy`", job.Id)
 }
 
 // checkFollows refuses to let a standby of the same selection stand for r, unless it is following r's repository.
@@ -75,20 +114,27 @@ func checkFollows(job *pb.JobRecord, r *api.RestoreRequest) error {
 // ControlStandby promotes, cancels or steers a standby. It waits for the tables to be gone after a discard, and for nothing else.
 func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) error {
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
-	if r.RateLimit < 0 || (r.Now || r.Rehearsal) && !promote || r.Force && !r.Now || r.Discard && !cancel {
+	if r.RateLimit < 0 || (r.Now || r.Rehearsal || r.FromCopy) && !promote || r.Force && !r.Now || r.Discard && !cancel {
 		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
 	}
 	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard}
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
 		var err error
-		switch _, was := rn.Snapshot(job); {
+		_, was := rn.Snapshot(job)
+		switch {
 		case promote && !r.Now && was.State == pb.JobRecord_SUCCEEDED && !was.Following.Now && was.Following.Rehearsal == r.Rehearsal: // the catalog refuses other flags
 			err = rn.checkStillNewest(ctx, was)
-		case promote && !r.Rehearsal && !catalog.Promoted(was):
+		case !promote || r.Rehearsal || catalog.Promoted(was):
+		case !r.Now && !r.FromCopy && restore.FollowsCopies(was):
+			err = notAtHome(was)
+		default:
 			err = rn.owner.NoteOriginal()
 		}
 		if err != nil {
 			return nil, err
+		}
+		if promote {
+			rn.allowCopy(was, r.FromCopy)
 		}
 		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
 	})
@@ -96,6 +142,16 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		return err
 	}
 	return rn.Await(ctx, func(v *health.View) bool { return !v.Removing(job) && job.Following.Stage != pb.Following_DISCARDING })
+}
+
+// allowCopy notes whether a standby's next promotion may open the newest point of a copy.
+func (rn *Runner) allowCopy(job *pb.JobRecord, allowed bool) {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	delete(rn.fromCopy, job.Number)
+	if allowed {
+		rn.fromCopy[job.Number] = job.Following.Promotions + 1
+	}
 }
 
 // checkStillNewest refuses to repeat a promotion that has ended, unless that opened the last point which another cluster has added.

@@ -1,0 +1,222 @@
+package whole_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+// replicate has another program copy the repository's objects, and returns the URL of that replica.
+func replicate(w *whole.World) string {
+	replica := filepath.Join(w.Store.Dir, "replica")
+	w.Must(os.RemoveAll(replica))
+	w.Must(os.CopyFS(replica, os.DirFS(filepath.Join(w.Store.Dir, "repo"))))
+	return w.Store.URL("replica")
+}
+
+// said runs a command that must succeed, and returns all that it prints.
+func said(c *whole.Cluster, args ...string) string {
+	c.Helper()
+	status, stdout, stderr := c.Start(args...).Wait()
+	if status != 0 {
+		c.Fatalf("%q exited with %d: %s", args, status, stderr)
+	}
+	return stdout + stderr
+}
+
+func mentions(w *whole.World, text string, words ...string) {
+	w.Helper()
+	for _, word := range words {
+		if !strings.Contains(text, word) {
+			w.Errorf("%q is missing from: %s", word, text)
+		}
+	}
+}
+
+func TestAPromotionFromACopyNeedsAnOperatorsWord(t *testing.T) {
+	for _, kind := range []string{"copy", "replica", "replica of a lost store"} {
+		t.Run(kind, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := newSource(w, "old"), w.NewCluster("new", 3)
+				fill := func() string {
+					if kind != "copy" {
+						return replicate(w)
+					}
+					s.Run("backups", "copy", s.url, w.Store.URL("copy"))
+					return w.Store.URL("copy")
+				}
+				s.addPoint()
+				s.Run("freeze") // for a move that is called off
+				s.addPoint()
+				url := fill()
+				if kind == "replica of a lost store" {
+					c.Run("restore", url, "--mirror", s.url, "--follow", "--id", "standby")
+				} else {
+					mentions(w, said(c, "restore", url, "--follow", "--id", "standby"), "--from-copy")
+				}
+				s.Run("unfreeze")
+				if kind == "replica of a lost store" {
+					c.Run("job", "pause", "standby")
+				}
+				s.put("a", "key", "later")
+				s.Run("freeze")
+				s.addPoint()
+				if kind == "replica of a lost store" {
+					fill()
+					w.Must(os.RemoveAll(filepath.Join(w.Store.Dir, "repo")))
+					c.Run("job", "promote", "standby", "--detach")
+					awaitJob(c, pausedFor("--from-copy"))
+				} else {
+					refused(c.Start("job", "promote", "standby"), w, "--from-copy")
+					time.Sleep(time.Minute)
+					mentions(w, c.Run("status"), "follows a copy")
+					fill()
+				}
+				refused(c.Start("get", "a", "key"), w, "being restored")
+				mentions(w, c.Run("job", "promote", "standby", "--from-copy"), "only a copy")
+				holds(c, "", s.now)
+				c.Run("backup", "--repo", url)
+			})
+		})
+	}
+}
+
+func TestAPromotionTakesOverTheOriginalAndNotItsReplica(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := newSource(w, "old"), w.NewCluster("new", 3)
+		s.addPoint()
+		c.Run("restore", replicate(w), "--mirror", s.url, "--follow", "--id", "standby")
+		c.Run("job", "promote", "standby")
+		refused(s.Start("backup", "--repo", s.url), w, "has taken the repository over")
+		c.Run("backup", "--repo", s.url)
+	})
+}
+
+func TestAPromotedClusterBecomesNoStandbyOfItsOwnRepository(t *testing.T) {
+	for name, flags := range map[string][]string{"taken over": nil, "not yet taken over": {"--now"}} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				next := promoted(s, c, "standby", flags...)
+				next.put("a", "key", "only here")
+				refused(c.Start("restore", s.url, "--follow", "--replace", "--discard-writes", "--id", "back"), w, "check --cluster")
+				holds(c, "", next.now)
+			})
+		})
+	}
+}
+
+func TestAfterAPowerCutStatusNamesTheClusterThatHasTakenOver(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("backup", "--repo", s.url, "--every", "1h", "--id", "points")
+		s.Machines().Each((*whole.Machine).CutPower)
+		c.Run("job", "promote", "standby")
+		s.Machines().Each((*whole.Machine).Start)
+		time.Sleep(time.Minute)
+		_, status, _ := s.Start("status").Wait()
+		if mentions(w, status, "has taken the repository over"); strings.Contains(status, "add one point") {
+			w.Errorf("status advises a take-over: %s", status)
+		}
+	})
+}
+
+func TestAFailbackRemovesOnlyTablesOfTheRepositoryAndNamesThem(t *testing.T) {
+	for _, way := range []string{"saved", "discarded"} {
+		t.Run(way, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				s.Run("backup", "--repo", s.url, "--every", "1h", "--id", "points")
+				s.Run("job", "pause", "points")
+				s.put("own", "key", "only here")
+				c.Run("job", "promote", "standby")
+				next := &source{Cluster: c, url: s.url, now: s.now.clone(), points: s.points}
+				c.Run("table", "drop", "b", "--yes")
+				delete(next.now, "b")
+				next.addPoint()
+				args := append([]string{"restore", s.url}, failBack...)
+				if way == "saved" {
+					s.Run("freeze")
+					s.Run("backup", "--to", w.Store.URL("last"))
+					mentions(w, said(s.Cluster, args...), "the repository's: own.", "which lacks them: b.")
+				} else {
+					mentions(w, said(s.Cluster, append(args, "--discard-writes")...), "the repository's: b, own.")
+					next.now["b"] = s.now["b"]
+				}
+				s.Run("job", "promote", "standby")
+				holds(s.Cluster, "", next.now)
+			})
+		})
+	}
+}
+
+func TestAMoveThatWasCalledOffLeavesNoFrozenPointLast(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("backup", "--repo", s.url, "--every", "1h")
+		s.Run("freeze")
+		s.addPoint()
+		s.Run("unfreeze")
+		time.Sleep(10 * time.Second)
+		s.put("a", "key", "later")
+		mentions(w, c.Run("job", "promote", "standby"), "not frozen")
+	})
+}
+
+func TestAPromotionThatWaitsIsShown(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Machines().Each((*whole.Machine).CutPower)
+		s.Machines().Each((*whole.Machine).Start)
+		s.addPoint("--take-over")
+		awaitJob(c, pausedFor("job resume"))
+		c.Run("job", "promote", "standby", "--detach")
+		time.Sleep(10 * time.Second)
+		_, status, _ := c.Start("status").Wait()
+		mentions(w, status, "is being promoted", "a promotion is waiting", "job cancel standby")
+		mentions(w, c.Run("jobs"), "a promotion is waiting")
+
+		c.Run("job", "cancel", "standby")
+		c.Run("job", "resume", "standby")
+		awaitJob(c, pausedFor("job resume"))
+		c.Run("job", "resume", "standby")
+		s.addPoint()
+		awaitJob(c, at(s.newest))
+		refused(c.Start("get", "a", "key"), w, "being restored")
+	})
+}
+
+func TestAMoveOpensNoPointThatLacksATable(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("restore", s.url, "--prefix", "side/", "--follow", "--id", "side") // whose tables are hidden
+		s.Run("freeze")
+		s.addPoint("--allow-partial")
+		c.Run("job", "promote", "standby", "--detach")
+		awaitJob(c, pausedFor("is partial"))
+		c.Run("job", "promote", "standby", "--now")
+	})
+}
+
+func TestAFailbackThatCannotCheckItsWritesAdvisesNoDiscard(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		promoted(s, c, "standby").addPoint()
+		s.put("a", "key", "saved")
+		other := w.NewStore("other", emulator.Config{})
+		s.Run("freeze")
+		s.Run("backup", "--to", other.URL("last"))
+		end := other.Host.Silence()
+		args := append([]string{"restore", s.url}, failBack...)
+		if status, _, stderr := s.Start(args...).Wait(); status == 0 || !strings.Contains(stderr, "could not check") || strings.Contains(stderr, "--discard-writes") {
+			w.Errorf("the failback exited with %d: %s", status, stderr)
+		}
+		end()
+		s.Run(args...)
+	})
+}
