@@ -103,6 +103,7 @@ func (rn *Runner) sendList(list fileList, stream grpc.ServerStreamingServer[pb.M
 
 // sendFiles reads and sends a shard's entries in small parts. Every node lists several shards at
 // once, over a link that may be slow, so whatever one stream holds is held a thousand times.
+// The totals to expect are the manifest's alone: by the time that a late replica asks, patches may have changed those in a table's record.
 func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send func(*pb.ManifestPart) error) error {
 	part, size := &pb.ManifestPart{}, 0
 	// room returns the entry of the part's last table, with room for one more message.
@@ -150,8 +151,6 @@ func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send
 				}
 				entry.Slices = append(entry.Slices, message)
 			}
-		} else if !s.Content.Piece {
-			expected = t.Totals()
 		}
 		part.Tables[len(part.Tables)-1].Expected = expected
 	}
