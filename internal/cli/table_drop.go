@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
@@ -85,5 +86,25 @@ func (env *environment) dropMatching(ctx context.Context, a *admin, patterns []s
 		}
 		dropped += len(batch)
 	}
+	if err := flags.withClient(env, func(c *client.Client) error { return checkGone(ctx, c, patterns, names) }); err != nil {
+		return err
+	}
 	return env.result(object{{"tables", dropped}}, "Dropped %s.", counted(dropped, "table"))
+}
+
+// checkGone fails if another table has taken one of some names, which are in order. The drop has then passed over it, or was too early for it.
+func checkGone(ctx context.Context, c *client.Client, patterns, names []string) error {
+	var left []string
+	for t, err := range c.Tables(ctx, patterns...) {
+		if err != nil {
+			return fmt.Errorf("the tables that were listed are gone, but others may have their names: %w", err)
+		}
+		if _, listed := slices.BinarySearch(names, t.Name); listed {
+			left = append(left, t.Name)
+		}
+	}
+	if len(left) > 0 {
+		return fmt.Errorf("these tables have been replaced or created again since they were listed, and were not dropped: %s", units.Some(left))
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -64,13 +65,18 @@ func ownToken(caller string, r *api.ChangeTableRequest) uint64 {
 }
 
 // findShown turns the ids that a client has been shown into those under which the tables are stored.
+// The id that a table had before it was replaced in place becomes that of no table.
 func (l *leader) findShown(tables []*api.NamedTable) {
 	defer l.rlock()()
 	var stored map[uint64]uint64
 	for _, t := range tables {
-		if l.view.Table(t.Id) != nil {
+		if record := l.view.Table(t.Id); record != nil {
+			if record.ClientID() != t.Id {
+				t.Id = math.MaxInt64
+			}
 			continue
-		} else if stored == nil {
+		}
+		if stored == nil {
 			stored = map[uint64]uint64{}
 			for record := range l.view.TablesIn(keys.TablesSpan(0, l.view.TableMark())) {
 				stored[record.ShownId] = record.Id
