@@ -1,7 +1,7 @@
 # Bug reports
 
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. Entries describe the code of their day.
-[The rules](../README.md#rules-from-bugs) sum up what they taught, and the [known issues](../../docs/known-issues.md) say which are open.
+[The rules](../README.md#rules-from-bugs) sum up what they taught, and the [known issues](../../README.md#known-issues) say which are open.
 
 - [What became of the faults that were known at the second release](earlier-faults.md)
 - [After a zone was cut off, a client's puts kept failing for 20 s](a-write-lost-to-each-silent-node.md)

@@ -43,7 +43,7 @@ in the log. `TestASlowMarkHoldsNoOtherShardAndOutlastsItsHold` commits one ten t
 
 ## What only a change in Pebble would give
 
-- An iterator that keeps only the files within its bounds. Pebble's own files still [stay for every view](../../docs/known-issues.md): it holds them open, so deleting them would free nothing.
+- An iterator that keeps only the files within its bounds. Pebble's own files still [stay for every view](../../README.md#known-issues): it holds them open, so deleting them would free nothing.
 - A listing of one span's tables at the cost of that span, and an excise of several spans at once.
 
 ## At two fifths of full density

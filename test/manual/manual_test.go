@@ -21,7 +21,8 @@ func read(t *testing.T, name string) string {
 }
 
 func TestTheManualIsShort(t *testing.T) {
-	total := len(strings.Fields(read(t, "README.md")))
+	readme, _, _ := strings.Cut(read(t, "README.md"), "## Known issues\n") // which a limit must not shorten
+	total := len(strings.Fields(readme))
 	if total > 900 {
 		t.Errorf("the README has %d words, want at most 900", total)
 	}

@@ -22,7 +22,7 @@ const Variable = "LONGSHORE_SHOW_KNOWN_BUGS"
 //   - If err is any other error, the test fails.
 //   - If err is nil, the test goes on, since some bugs show only now and then.
 //
-// The test also fails if the manual lists no known issue with that title.
+// The test also fails if the README lists no known issue with that title.
 func Expect(t testing.TB, title, symptom string, err error) {
 	t.Helper()
 	titles, readErr := listed()
@@ -30,7 +30,7 @@ func Expect(t testing.TB, title, symptom string, err error) {
 	case readErr != nil:
 		t.Fatal(readErr)
 	case !slices.Contains(titles, title):
-		t.Fatalf("%q is not in docs/known-issues.md: list it there, or remove the mark", title)
+		t.Fatalf("%q is not in the README's known issues: list it there, or remove the mark", title)
 	case err == nil:
 		t.Logf("known bug %q did not show this time; if it is fixed, remove the mark", title)
 	case os.Getenv(Variable) != "":
@@ -44,22 +44,20 @@ func Expect(t testing.TB, title, symptom string, err error) {
 
 var boldTitle = regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`)
 
-// listed returns the titles of the manual's known issues.
+// listed returns the titles of the README's known issues.
 func listed() ([]string, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return nil, err
 	}
+	text, err := os.ReadFile(filepath.Join(root, "README.md"))
+	if err != nil {
+		return nil, err
+	}
 	var titles []string
-	for _, page := range []string{"README.md", "docs/known-issues.md"} {
-		text, err := os.ReadFile(filepath.Join(root, page))
-		if err != nil {
-			return nil, err
-		}
-		_, issues, _ := bytes.Cut(text, []byte("# Known issues\n"))
-		for _, match := range boldTitle.FindAllSubmatch(issues, -1) {
-			titles = append(titles, string(match[1]))
-		}
+	_, issues, _ := bytes.Cut(text, []byte("## Known issues\n"))
+	for _, match := range boldTitle.FindAllSubmatch(issues, -1) {
+		titles = append(titles, string(match[1]))
 	}
 	return titles, nil
 }

@@ -29,9 +29,7 @@ func TestOnlyTheKnownSymptomIsExcused(t *testing.T) {
 	t.Chdir(startedIn)
 	if err := errors.Join(
 		os.WriteFile("go.mod", nil, 0o600),
-		os.WriteFile("README.md", []byte("- **A feature.** It works.\n"), 0o600),
-		os.Mkdir("docs", 0o700),
-		os.WriteFile("docs/known-issues.md", []byte("# Known issues\n\n- **Reads wait.** For long.\n"), 0o600),
+		os.WriteFile("README.md", []byte("- **A feature.** It works.\n\n## Known issues\n\n- **Reads wait.** For long.\n"), 0o600),
 	); err != nil {
 		t.Fatal(err)
 	}
