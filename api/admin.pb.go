@@ -2164,9 +2164,13 @@ type Following struct {
 	// Says which tables the source's backup was told to leave out of the applied point, if any.
 	Scope string `protobuf:"bytes,34,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The source adds its points at none of the standby's URLs, so those may lag.
-	OnlyCopies    bool `protobuf:"varint,35,opt,name=only_copies,json=onlyCopies,proto3" json:"only_copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyCopies bool `protobuf:"varint,35,opt,name=only_copies,json=onlyCopies,proto3" json:"only_copies,omitempty"`
+	// Once its promotion has succeeded: the nodes with a replica that was not known to have the point by then. They catch up by themselves.
+	NodesBehind []string `protobuf:"bytes,37,rep,name=nodes_behind,json=nodesBehind,proto3" json:"nodes_behind,omitempty"`
+	// Every pair has been read from a disk since this time. A promotion reads none again.
+	ReadSinceUnixMs int64 `protobuf:"varint,36,opt,name=read_since_unix_ms,json=readSinceUnixMs,proto3" json:"read_since_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Following) Reset() {
@@ -2309,6 +2313,20 @@ func (x *Following) GetOnlyCopies() bool {
 		return x.OnlyCopies
 	}
 	return false
+}
+
+func (x *Following) GetNodesBehind() []string {
+	if x != nil {
+		return x.NodesBehind
+	}
+	return nil
+}
+
+func (x *Following) GetReadSinceUnixMs() int64 {
+	if x != nil {
+		return x.ReadSinceUnixMs
+	}
+	return 0
 }
 
 // Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
@@ -6741,7 +6759,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x126\n" +
 	"\tfollowing\x18\xbc\x05 \x01(\v2\x17.longshore.v1.FollowingR\tfollowing\x12\x19\n" +
 	"\astandby\x18\xbd\x05 \x01(\tR\astandby\x121\n" +
-	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\"\xdc\x03\n" +
+	"\bin_place\x18\xe4\x05 \x01(\v2\x15.longshore.v1.InPlaceR\ainPlace\"\xac\x04\n" +
 	"\tFollowing\x12!\n" +
 	"\fnewest_point\x18\x01 \x01(\tR\vnewestPoint\x12$\n" +
 	"\x0elooked_unix_ms\x18\x02 \x01(\x03R\flookedUnixMs\x12%\n" +
@@ -6762,7 +6780,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11patch_store_bytes\x18! \x01(\x03R\x0fpatchStoreBytes\x12\x14\n" +
 	"\x05scope\x18\" \x01(\tR\x05scope\x12\x1f\n" +
 	"\vonly_copies\x18# \x01(\bR\n" +
-	"onlyCopies\"N\n" +
+	"onlyCopies\x12!\n" +
+	"\fnodes_behind\x18% \x03(\tR\vnodesBehind\x12+\n" +
+	"\x12read_since_unix_ms\x18$ \x01(\x03R\x0freadSinceUnixMs\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,8 +106,17 @@ func summarizeFollowing(f *facts, job *api.Job) {
 	}
 }
 
-// summarizePromotion says whether writes may have been left behind, and who owns the repository.
-func summarizePromotion(f *facts, following *api.Following) {
+// summarizePromotion says what is not known of the copies, whether writes may have been left behind, and who owns the repository.
+func summarizePromotion(f *facts, job *api.Job) {
+	following := job.Following
+	if len(following.NodesBehind) > 0 {
+		f.add("Warning", "replicas on %s were not known to have the point when the job ended; until they have caught up, as `longshore status` shows, their shards may have only two copies of it",
+			strings.Join(following.NodesBehind, ", "))
+	}
+	if since := following.ReadSinceUnixMs; since > 0 {
+		f.add("Last read", "each pair at most %s before the job ended, so later damage would not show; `longshore verify` reads them all again",
+			span(job.Seconds-float64(since-job.StartedUnixMs)/1000))
+	}
 	if following.Frozen {
 		f.add("Source", "frozen at that point, which has every write that it had acknowledged only if `As of` is later than the time that its last `freeze` printed")
 	} else {

@@ -31,7 +31,7 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Point != "" && job.Kind == "restore" && job.Standby == "" && job.State == api.JobSucceeded && !besideLive {
 		f.add("Backups", "a restore changes no repository's owner: after a disaster, the first `backup --repo` there needs --take-over")
 	} else if job.Following != nil && job.State == api.JobSucceeded {
-		summarizePromotion(f, job.Following)
+		summarizePromotion(f, job)
 	}
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)

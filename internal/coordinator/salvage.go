@@ -214,6 +214,10 @@ func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica, unheard []string
 	} else if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
 	}
+	for _, job := range v.PromotedWithout(last.Node, s.Span()) {
+		risk += fmt.Sprintf(" That node was behind when job %s opened point %s, so its copy may be older than the point, with values and deleted keys "+
+			"that this cluster never served. Afterwards `longshore diff` shows what differs from the point, and `restore --replace` returns to it.", job.Id, job.Point)
+	}
 	return risk + unheardRisk(unheard)
 }
 

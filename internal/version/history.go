@@ -67,4 +67,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.Command.note_mount_point": 7,
 	"longshore.internal.NodeRecord.mount_point":   7,
 	"longshore.internal.Refusal.name_taken":       7,
+
+	"longshore.internal.StepStandby.nodes_behind": 7,
+	"longshore.internal.Following.nodes_behind":   7,
+	"longshore.internal.ReadBack.began_ms":        7,
+	"longshore.internal.ReadBack.last_began_ms":   7,
 }

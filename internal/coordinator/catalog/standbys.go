@@ -217,6 +217,7 @@ func (c *Catalog) stepStandby(cmd *pb.StepStandby) error {
 		}
 	case *pb.StepStandby_Succeed:
 		if running && f.Stage == pb.Following_DONE {
+			f.NodesBehind = cmd.NodesBehind
 			if c.end(job, pb.JobRecord_SUCCEEDED); cmd.PastBounds != "" {
 				job.Outcome = &pb.Outcome{PastBounds: cmd.PastBounds}
 			}

@@ -59,7 +59,8 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
 			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
 			ReadBacks: f.ReadBack.GetPasses(), Flaws: f.ReadBack.GetFlaws(), Doubt: f.Doubt, PatchStoreBytes: notes.StoreBytes, Scope: f.Scope,
-			OnlyCopies: FollowsCopies(job),
+			OnlyCopies:  FollowsCopies(job),
+			NodesBehind: f.NodesBehind, ReadSinceUnixMs: max(job.SubmittedMs, f.ReadBack.GetLastBeganMs()),
 		},
 	}
 	if notes.Newest != "" {

@@ -41,7 +41,11 @@ func (f *follower) readBack(ctx context.Context) error {
 		f.Log.Info("a standby's read-back will be tried again", "job", f.job.Id, "error", err)
 		return nil
 	}
-	note := restore.Judge(f.job.Following.ReadBack, readings)
+	var beganMs int64
+	if f.Versions.InUse() >= copiesVersion {
+		beganMs = began.UnixMilli()
+	}
+	note := restore.Judge(f.job.Following.ReadBack, readings, beganMs)
 	note.Points, note.State.DueMs = f.job.Following.Points, f.readBackAfter.UnixMilli()
 	for id := range note.Wrong {
 		f.Log.Error("a standby's table differs from its point", "job", f.job.Id, "table", layout.Table(id).Name, "point", f.job.Point)

@@ -61,7 +61,11 @@ func (f *follower) finish(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if unserved == "" && !settling {
-			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}, PastBounds: breach})
+			behind := f.nodesBehind(ctx)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}, PastBounds: breach, NodesBehind: behind})
 		}
 		f.note(func(n *restore.StandbyNotes) { n.Trouble, n.Breach = unserved, breach })
 		parallel.Sleep(ctx, openingPoll)

@@ -115,7 +115,6 @@ func (w *rewinder) checkReading(ctx context.Context, r *restore.Reading) error {
 
 // readReplicas has each replica of a shard sum a part of it from its disk, at one place in the log. It fails unless three have.
 func (rn *Runner) readReplicas(ctx context.Context, r *restore.Reading) error {
-	var leader *pb.Replica
 	var err error
 	rn.Read(func(v *health.View) {
 		s := cmp.Or(v.Shard(r.Shard.Id), r.Shard)
@@ -126,16 +125,11 @@ func (rn *Runner) readReplicas(ctx context.Context, r *restore.Reading) error {
 				err = fmt.Errorf("shard %d: the replica on %s is damaged, and awaits repair", s.Id, member.Node)
 			}
 		}
-		if leader, _ = v.Leader(s); leader == nil {
-			leader = s.Member(s.Leader)
-		}
 	})
 	if err != nil {
 		return err
 	}
-	ctx, conn, end := rn.Reach(ctx, leader.GetNode())
-	defer end()
-	response, err := pb.NewReplicasClient(conn).Checksum(ctx, &pb.ChecksumRequest{Shard: r.Shard.Id, Start: r.Span.Start, End: r.Span.End, Uncached: true})
+	response, err := rn.checksum(ctx, r.Shard, &pb.ChecksumRequest{Shard: r.Shard.Id, Start: r.Span.Start, End: r.Span.End, Uncached: true})
 	r.Replicas = response.GetReplicas()
 	for _, sums := range r.Replicas {
 		if sums.Error != "" {
@@ -146,4 +140,16 @@ func (rn *Runner) readReplicas(ctx context.Context, r *restore.Reading) error {
 		err = fmt.Errorf("shard %d has only %d replicas with its data", r.Shard.Id, len(r.Replicas))
 	}
 	return err
+}
+
+// checksum sends a request to the likeliest leader of a shard.
+func (rn *Runner) checksum(ctx context.Context, s *pb.Shard, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error) {
+	node := jobs.Get(rn, func(v *health.View) string {
+		s := cmp.Or(v.Shard(s.Id), s)
+		leader, _ := v.Leader(s)
+		return cmp.Or(leader, s.Member(s.Leader)).GetNode()
+	})
+	ctx, conn, end := rn.Reach(ctx, node)
+	defer end()
+	return pb.NewReplicasClient(conn).Checksum(ctx, request)
 }
