@@ -9,6 +9,9 @@ import (
 // A standby that replaces tables begins by adopting the live ones: it fences each, as a rename does, and keeps it hidden. Nothing is
 // known of their pairs, so the first point compares them whole. Until that point is committed they are untouched, and a cancel opens them again.
 
+// adoptedGetNewIDs is the cluster version from which a promotion gives such tables new ids, as a rollback does. Earlier entries must replay as they did.
+const adoptedGetNewIDs = 7
+
 // adopted reports whether a standby's table is still as its clients left it.
 func adopted(standby *pb.JobRecord, t *pb.TableRecord) bool {
 	return standby.Following.Points == 0 && t.LoadedPoint == ""

@@ -444,6 +444,9 @@ func (c *Catalog) nextPiece(job *pb.JobRecord) {
 			discarded = append(discarded, t)
 		default:
 			c.editTable(t, func(t *pb.TableRecord) {
+				if t.LoadedPoint == "" && c.Version() >= adoptedGetNewIDs { // no scan of its former pairs may go on
+					t.ShownId = c.newShownID()
+				}
 				t.Job, t.Standby, t.SourceId, t.LoadedPoint, t.Doubt, t.OpenedMs = job.Number, 0, 0, "", pb.Doubt_DOUBT_NONE, c.now
 				raiseVersion(t, c.header.Revision) // above that of every patch
 				t.RestoredName = t.Name
