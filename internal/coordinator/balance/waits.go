@@ -43,7 +43,7 @@ func (c *census) ownWaits(settling []*pb.JobRecord, merging []*entry) map[uint64
 
 // loadedLately allows for elections, restarts and the space of replicas that have left, which all take a moment.
 func (c *census) loadedLately(job *pb.JobRecord) bool {
-	return c.View.Now.Sub(time.UnixMilli(max(job.LoadedMs, job.FilledMs))) < reclaimTime
+	return c.View.Now.Sub(time.UnixMilli(max(job.LoadedMs, job.FilledMs, job.GetRewind().GetCheckedMs()))) < reclaimTime
 }
 
 // compactAtWorst reports whether compactness would hold if every shard of unknown size were small.
