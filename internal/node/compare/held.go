@@ -74,6 +74,7 @@ func (h *holdings) hold(patch uint64, lease *engine.Lease) (*engine.View, *heldP
 			return nil, nil, err
 		}
 		p.baseline = view.Baseline()
+		p.baseline.OutliveDrops() // a dropped table's fence keeps its parts from being caught up
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -18,7 +18,7 @@ import (
 
 // A lease's pairs change only through Lease.Write and Lease.exclusively. The first notes its keys in every baseline
 // before it writes them, and the second closes every baseline. So an open one has every key that has changed, and
-// a closed one says that it does not know.
+// a closed one says that it does not know. [Baseline.OutliveDrops] is the one exception.
 
 // ErrUnknown means that a baseline cannot tell which keys have been written.
 var ErrUnknown = errors.New("the written keys are not known")
@@ -77,6 +77,16 @@ type Baseline struct {
 	tables  int64 // the engine's count of changes to its tables, when the view was taken
 	// deferred is set if it is from [Lease.DeferBaseline], and waiting until the first write has started it.
 	deferred, waiting bool
+	outlivesDrops     bool
+}
+
+// OutliveDrops keeps the baseline open through [Lease.Drop]. Its owner must then never ask about keys that have been dropped.
+func (b *Baseline) OutliveDrops() {
+	if b != nil {
+		b.lease.notes.mu.Lock()
+		defer b.lease.notes.mu.Unlock()
+		b.outlivesDrops = true
+	}
 }
 
 // add notes the keys of some writes. sure says that those cannot fail.

@@ -57,6 +57,11 @@ func (l *Lease) Span() keys.Span { return *l.span.Load() }
 
 // exclusively runs change while the lease is held and nothing else uses it.
 func (l *Lease) exclusively(change func() error) error {
+	return l.exclusivelyClosing(func(*Baseline) bool { return true }, change)
+}
+
+// exclusivelyClosing is exclusively for a change that outdates only some baselines.
+func (l *Lease) exclusivelyClosing(outdated func(*Baseline) bool, change func() error) error {
 	if err := l.engine.enter(); err != nil {
 		return err
 	}
@@ -68,7 +73,7 @@ func (l *Lease) exclusively(change func() error) error {
 	}
 	l.drain()
 	l.changes.Add(1)
-	l.notes.forget()
+	l.notes.forgetIf(outdated)
 	return change()
 }
 
@@ -106,7 +111,7 @@ func (l *Lease) DropTable(table uint64) error { return l.Drop(keys.TableSpan(tab
 
 // Drop removes the part of span that lies in the lease.
 func (l *Lease) Drop(span keys.Span) error {
-	return l.exclusively(func() error {
+	return l.exclusivelyClosing(func(b *Baseline) bool { return !b.outlivesDrops }, func() error {
 		part := l.Span().Intersect(span)
 		if isEmpty(part) {
 			return nil
