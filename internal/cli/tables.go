@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 type tableRow struct {
 	Name     string  `json:"name"`
 	ID       uint64  `json:"id"`
-	StoredID uint64  `json:"stored_id,omitempty"`
+	StoredID uint64  `json:"stored_id"`
 	Version  uint64  `json:"version"`
 	State    string  `json:"state"`
 	Keys     *uint64 `json:"keys"`
@@ -160,7 +161,7 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 }
 
 func addTable(list *listing, t client.Table, source idSource) error {
-	row := tableRow{Name: t.Name, ID: t.ID, StoredID: t.StoredID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
+	row := tableRow{Name: t.Name, ID: t.ID, StoredID: cmp.Or(t.StoredID, t.ID), State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
 	row.Version, row.Copies, row.idSource = t.Version, t.Copies, source
 	if !t.Created {
 		row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
