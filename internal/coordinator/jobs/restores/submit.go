@@ -193,6 +193,9 @@ func (s *submission) admit(ctx context.Context) error {
 		return s.explainNoMatch(ctx, s.r, s.found, err)
 	}
 	s.m, s.nodes = m, nodes
+	if err := s.checkGroupsWhole(); err != nil {
+		return err
+	}
 	if err := s.CheckHasKey(); err != nil && !s.r.Plaintext {
 		return err
 	}
