@@ -58,6 +58,22 @@ func TestWhateverAReplacementReportsOverRotIsWhole(t *testing.T) {
 	}
 }
 
+func TestARollbackFindsRotUnderPairsThatItComparesFromTheCache(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 1, Bytes: 1 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3")
+		key, _ := data.Pair(0, data.Keys(0)/2)
+		writer := c.Client()
+		defer writer.Close()
+		w.Must(writer.Put(w.Context(), data.TableName(0), key, []byte("damage")))
+		c.Run("export")
+		rotCopies(c, 3)
+		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		holdsOnDisk(c, data, "")
+	})
+}
+
 func TestARollbackBesideAStandingBackupFindsRot(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 3)

@@ -20,7 +20,7 @@ func (w *world) readingBack(source *model, was *Part, want point, rotten []byte)
 		return nil
 	}, func(work *Comparison) error {
 		work.Source, work.Was, work.Want = source, was, want.Part
-		work.ReadBack = func(start, end []byte) (backup.Totals, error) {
+		work.Disk = diskFunc(func(start, end []byte) (backup.Totals, error) {
 			if rotten != nil && bytes.Compare(start, rotten) <= 0 && before(rotten, end) {
 				return backup.Totals{}, errRot
 			}
@@ -30,10 +30,19 @@ func (w *world) readingBack(source *model, was *Part, want point, rotten []byte)
 				read.Add(sum.From)
 			}
 			return sum.From, nil
-		}
+		})
 		return w.comparer().Compare(w.Context(), work)
 	})
 	return responses, read, err
+}
+
+type diskFunc func(start, end []byte) (backup.Totals, error)
+
+func (f diskFunc) Sum(start, end []byte) (backup.Totals, error) { return f(start, end) }
+
+func (f diskFunc) Check(start, end []byte) error {
+	_, err := f(start, end)
+	return err
 }
 
 var errRot = errors.New("rot")
@@ -43,6 +52,7 @@ func TestReadingBackSkipsNoPairAndTrustsNoRecord(t *testing.T) {
 	want := w.addFiles(false)
 	sources := map[string]func() (*model, *Part){
 		"the same point": func() (*model, *Part) { return modelOf(w.live), &want.Part },
+		"the same pairs": func() (*model, *Part) { return modelOf(w.live), nil },
 		"the same files": func() (*model, *Part) {
 			source := modelOf(w.live)
 			for _, f := range want.Files {

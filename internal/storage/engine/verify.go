@@ -72,17 +72,26 @@ func (v *View) verify(ctx context.Context, span keys.Span, files []*pebble.Exter
 	if err := iterateTo(rest.End); err != nil {
 		return nil, err
 	}
-	err := v.engine.rereadAndReport(ctx, span, func(ctx context.Context, part filePart) error {
+	if err := v.checkFiles(ctx, span, summed); err != nil {
+		return nil, err
+	}
+	return tables, nil
+}
+
+// CheckFiles is the part of [View.Verify] that reads past the block cache, for a caller that walks the pairs itself.
+func (v *View) CheckFiles(ctx context.Context, span keys.Span) error {
+	return v.checkFiles(ctx, span, nil)
+}
+
+// checkFiles passes over the pairs in summed, which have just been read from their files.
+func (v *View) checkFiles(ctx context.Context, span keys.Span, summed []keys.Span) error {
+	return v.engine.rereadAndReport(ctx, span, func(ctx context.Context, part filePart) error {
 		i, found := slices.BinarySearchFunc(summed, part.Start, func(s keys.Span, key []byte) int { return bytes.Compare(s.Start, key) })
 		if found && part.file.IsExternal() && bytes.Equal(summed[i].End, part.End) || part.whole && v.engine.checkDataBlocks(ctx, part.file) == nil {
 			part.End = successor(part.Start) // which still reads the properties and the filter
 		}
 		return v.engine.readPart(ctx, part)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return tables, nil
 }
 
 // sumFromDisk sums a part of an attached file, within the disk's budget.
