@@ -138,7 +138,7 @@ func TestTablesShowOnlyWhatIsSo(t *testing.T) {
 		if row := strings.Fields(strings.Split(o.run("tables").stdout.String(), "\n")[1]); !slices.Equal(row, []string{"made", "ready", "-", "-", "-"}) {
 			o.Errorf("a table that holds a key is shown as %q", row)
 		}
-		o.run("tables", "--json").shows(`{"name":"made","id":1,"version":0,"state":"ready","keys":null,"bytes":null,"checksum":null,"cluster":"`)
+		o.run("tables", "--json").shows(`{"name":"made","id":1,"stored_id":1,"version":0,"state":"ready","keys":null,"bytes":null,"checksum":null,"cluster":"`)
 
 		o.run("restore", s.url, "--rate-limit", "10kB/s", "--detach")
 		for _, n := range decode[struct {
