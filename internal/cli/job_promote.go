@@ -110,7 +110,8 @@ func summarizeFollowing(f *facts, job *api.Job) {
 func summarizePromotion(f *facts, job *api.Job) {
 	following := job.Following
 	if len(following.NodesBehind) > 0 {
-		f.add("Warning", "replicas on %s were not known to have the point when the job ended; until they have caught up, as `longshore status` shows, their shards may have only two copies of it",
+		f.add("Warning", "replicas on %s were not known to have the point when the job ended; "+
+			"their shards have fewer than three copies of it until `longshore status` shows none short of a copy, so keep the repository until then",
 			strings.Join(following.NodesBehind, ", "))
 	}
 	if since := following.ReadSinceUnixMs; since > 0 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -74,6 +75,19 @@ func TestAPromotionThatNamesNoNodeHasItsPointOnAllThree(t *testing.T) {
 		slow.SetRate(0)
 		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
 		holds(c, "", s.now)
+	})
+}
+
+func TestAPromotionNamesTheCopiesThatHaveYetToLoad(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := newSource(w, "old"), w.NewCluster("new", 3)
+		url, _ := w.Store.Generate("b", gen.Config{Tables: 4, Files: 8, Bytes: 16 << 20, Seed: w.Seed})
+		s.Run("restore", url)
+		s.addPoint()
+		c.Run("restore", s.url, "--follow", "--id", "standby", "--source", "store", "--shard-size", "2MiB", "--ready-copies", "1", "--rate-limit", "500kB/s")
+		if summary := c.Run("job", "promote", "standby"); !strings.Contains(summary, "fewer than three copies") {
+			w.Errorf("the summary is %s", summary)
+		}
 	})
 }
 
