@@ -221,7 +221,7 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 		fmt.Fprintf(&text, "%s %s\n", verb, id)
 	}
 	for _, id := range p.Future {
-		fmt.Fprintf(&text, "Left %s, which is dated after this machine's clock. No rule has counted it.\n", id)
+		fmt.Fprintf(&text, "Left %s, which is dated after this machine's clock or the store's. No rule has counted it.\n", id)
 	}
 	for _, id := range p.Outside {
 		fmt.Fprintf(&text, "Left %s, which is disputed or not part of the repository's history. No rule has counted it.\n", id)

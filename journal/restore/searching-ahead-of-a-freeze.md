@@ -30,3 +30,32 @@ The backup reads the root through its own URL in every case. A new leader has no
 `freeze` takes no hold, since nobody would release it after a crash. So it blames the store for a missing object only if the root is still there, and otherwise tries the next point.
 
 **A wrong guess.** The first version kept the search for its whole time. The measurement below then showed a second move, with `freeze --now`, using the first one's search.
+
+## Measured
+
+One move at the target's count: 1,100,000 objects of about 1 kB from 2,000 writers, in 2,000 tables and 77 shards. Two clusters of three nodes and the lab's store ran as processes on one machine of 32 cores.
+The store answered in 30 ms, with a p99 of 200 ms. Other work kept the load average at 100 to 190, so these times are on the slow side. No clients wrote.
+
+| Steps | `freeze`, before the outage | `backup --repo` | `job promote` |
+|---|---|---|---|
+| `freeze` | 14.0, 15.4, 17.1 and 20.7 s | 2.5, 2.9, 2.8 and 3.1 s | 2.0 s |
+| `freeze --now` | 0.3 s | 19.7, 16.6 and 16.2 s | Not run |
+
+So the outage was 4.5 s, and the search adds nothing to it. After `freeze --now` it adds about 15 s, a third of the guess.
+Those 15 s and the longest outage measured with many shards or much data, 24 s, make about 40 s. That sum is a projection: no one run has had both the objects and the bytes.
+
+## What no search can show
+
+A point can succeed although an older file of it has rotted, and a standing backup's later point although one is lost. No backup can exclude that.
+
+- Only reading a file shows rot. A store's listing gives its size and the checksum from when it was written, and neither changes.
+- To read 36 TB takes hours, for a point that is due each minute, and whose worth is its freshness. A search takes 15 s and 1,100 listings.
+- Even that proves nothing at the moment of success, since a file can rot or be deleted just after it is read.
+
+So the rules are about what is known. A backup that somebody waits for finds every object, a standing one finds each within 1,440 points, a prune reads whatever a kept point does not share with one that it deletes, and [known damage](../bugs/status-calls-a-damaged-point-good.md) is never called good.
+
+## Related leads
+
+- **A move after a minute of store trouble** is the fault of [the frozen, partial point](../bugs/frozen-point-lacks-a-new-table.md) with the manual's own commands: `TestAMoveAfterStoreTroubleLeavesNoTableBehind`.
+- **A failover beside the lost cluster's prune** needs no step: `TestALostClustersPruneHoldsUpNoFailover`.
+- **A move with skewed clocks** was only read, since the simulation has one clock. No cut is taken until the clock is past the newest point and any that is being stored, and every cut under a freeze is now whole. So skew delays the last backup, and cannot bury it.

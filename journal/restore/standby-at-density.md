@@ -62,7 +62,7 @@ The test for it showed that the first rule had not waited for emptied shards at 
 ## A single backup's search for objects
 
 Beside a standing backup it had come to look for a thousand objects, where the release promised all. It lists the repository again, after the point is stored, so that the standing job goes on.
-With 44,400 objects that added about 7 s. Listing 32 ranges at once made it about 2 s. A frozen cluster keeps the sample, or its outage would grow with the data.
+With 44,400 objects that added about 7 s. Listing 32 ranges at once made it about 2 s. A frozen cluster kept the sample, until [the search moved ahead of the freeze](searching-ahead-of-a-freeze.md).
 
 ## What stands in the way
 

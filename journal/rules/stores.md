@@ -4,6 +4,13 @@ Each rule is followed by the bugs that taught it.
 
 - **Success needs proof.** Find every file in the store before writing the root, and read the root back.
   - [A backup or an import succeeded without its files](../bugs/backup-without-proof.md)
+- **A shortcut needs proof too.** Find a shared point through the command's own URL. URLs that differ may be two stores, and a flag that a root lacks shows nothing.
+  - [`backup --repo` succeeded with a point that was in another store](../bugs/point-in-another-store.md)
+  - [The last backup of a planned move could not be restored](../bugs/frozen-backup-names-a-missing-file.md)
+  - [A planned move left a large new table behind](../bugs/frozen-point-lacks-a-new-table.md)
+  - [A prune trusted a point that a new leader had resumed](../bugs/prune-trusts-a-resumed-point.md)
+- **Known damage outlasts the job that found it.** Only what would have found it again can clear it.
+  - [`status` called a damaged point good](../bugs/status-calls-a-damaged-point-good.md)
 - **Deleting needs proof.** Only the store's own "no such key" shows absence. A gateway's page, a denial and a truncated listing do not.
   - [Clean-up deleted the files of a backup that had a root](../bugs/clean-up-without-proof.md)
   - [An import deleted an earlier backup](../bugs/import-sweeps-earlier-backup.md)

@@ -1,6 +1,7 @@
 package whole_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -317,5 +318,59 @@ func TestAPartialPointIsShownAsOneWhileTheNextIsCopied(t *testing.T) {
 		if job := s.job(); job.BackupLacks != nil {
 			w.Errorf("its point is whole, and the job is %v", job)
 		}
+	})
+}
+
+// The store fails the copy of a large new table, so the last backup stops waiting for the standing one, which then goes on.
+func TestAMoveAfterStoreTroubleLeavesNoTableBehind(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, next := newStanding(w, 3, gen.Config{Tables: 2, Files: 2, Bytes: 3 << 20, Seed: w.Seed, UniformTables: true}, "2s"), w.NewCluster("next", 3)
+		next.Run("restore", s.url, "--follow", "--id", "standby")
+		large := s.restoreLarge()
+		large.client.Close()
+		time.Sleep(10 * time.Second)
+		aside := slices.MinFunc(s.holds(), func(a, b repository.Hold) int { return cmp.Compare(a.Attempt, b.Attempt) })
+		w.Store.SetFaults(emulator.Faults{Match: "data/" + aside.Owner, Errors: 1})
+		s.Run("freeze")
+		s.Run("backup", "--repo", s.url, "--rate-limit", "2MB/s")
+		next.Run("job", "promote", "standby")
+		if !maps.EqualFunc(scanAll(next, ""), scanAll(s.Cluster, ""), maps.Equal) {
+			w.Error("the new cluster differs from the old one")
+		}
+	})
+}
+
+// A copy of the cluster's disks has the same job, and releases the same hold when that ends.
+func TestARestoreTakesItsHoldAgain(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, next := newStanding(w, 3, gen.Config{Tables: 2, Files: 4, Bytes: 6 << 20, Seed: w.Seed, UniformTables: true}, "24h"), w.NewCluster("next", 3)
+		next.Run("restore", s.url, "--rate-limit", "10kB/s", "--id", "slow", "--detach")
+		time.Sleep(time.Minute)
+		w.Must(os.RemoveAll(filepath.Join(s.dir, "holds")))
+		time.Sleep(15 * time.Second)
+		s.Run("job", "cancel", "standing")
+		s.Run("backup", "--repo", s.url, "--full")
+		s.Run("backups", "prune", s.url, "--keep-last", "1")
+		next.Run("job", "limit", "slow", "0")
+		next.Run("job", "wait", "slow")
+		next.Holds(s.data, "")
+	})
+}
+
+// The lost cluster's prune had announced that it would delete the first point.
+func TestALostClustersPruneHoldsUpNoFailover(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, next := newStanding(w, 3, gen.Config{Tables: 2, Files: 2, Bytes: 1 << 20, Seed: w.Seed, UniformTables: true}, "24h"), w.NewCluster("next", 3)
+		first := s.job().Point
+		s.Run("backup", "--repo", s.url)
+		next.Run("restore", s.url, "--follow", "--id", "standby")
+		s.Machines().Each((*whole.Machine).Kill)
+		w.Must(s.folder.Put(w.Context(), "holds/prune-0123456789abcdef-1", strings.NewReader("points/"+first+".json\n")))
+		next.Run("job", "promote", "standby")
+		next.Run("backup", "--repo", s.url, "--every", "2s", "--keep-last", "1")
+		time.Sleep(time.Minute)
+		next.Run("status")
+		next.Run("backups", "copy", s.url, w.Store.URL("offsite"))
+		refused(next.Start("inspect", s.url, "--point", first), w.T, first)
 	})
 }

@@ -103,6 +103,19 @@ func (s *cloudStore) Read(ctx context.Context, name string, offset, length int64
 	return object, s.describe("read", name, err)
 }
 
+// awaitAnswer asks a silent address again, with more patience, so that one which was only slow soon counts again.
+func awaitAnswer(ctx context.Context, dialer *spreadingDialer, address string, get func(context.Context) (Object, error)) {
+	ctx, cancel := context.WithTimeout(ctx, avoidDuration)
+	defer cancel()
+	object, err := get(ctx)
+	if err == nil {
+		_ = object.Close()
+	}
+	if ctx.Err() == nil {
+		dialer.noteAnswered(address)
+	}
+}
+
 // getFromAny asks all of a connection's other addresses at once, and returns the first object that one of them serves in time.
 func getFromAny(ctx context.Context, conn *storeConn, get func(context.Context) (Object, error)) (Object, bool) {
 	addresses := conn.otherAddresses(ctx)
@@ -114,6 +127,7 @@ func getFromAny(ctx context.Context, conn *storeConn, get func(context.Context) 
 			timeout := time.AfterFunc(otherAddressTimeout, func() {
 				conn.dialer.noteSilent(address)
 				cancel()
+				awaitAnswer(context.WithoutCancel(ctx), conn.dialer, address, get)
 			})
 			object, err := get(ctx)
 			if timeout.Stop(); err == nil {

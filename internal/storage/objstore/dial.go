@@ -40,7 +40,7 @@ type spreadingDialer struct {
 type addressBook struct {
 	mu      sync.Mutex
 	avoided map[string]time.Time
-	// silent addresses have not said in time whether they have an object, and are not asked again.
+	// silent addresses have not said in time whether they have an object, and are not asked again until they have answered.
 	silent map[string]time.Time
 }
 
@@ -213,6 +213,12 @@ func (d *spreadingDialer) noteSilent(address string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.silent[address] = time.Now().Add(avoidDuration)
+}
+
+func (d *spreadingDialer) noteAnswered(address string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.silent, address)
 }
 
 func (c *storeConn) Write(p []byte) (int, error) {

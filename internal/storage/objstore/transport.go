@@ -124,6 +124,7 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 				return nil, errors.Join(answer, resp.Body.Close())
 			}
 		}
+		noteDate(req.Context(), resp)
 		resp.Body = watchAnswer(req.Context(), resp.Body)
 		return resp, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // PruneOptions say what a prune deletes.
@@ -32,7 +33,7 @@ type Pruned struct {
 	Held int
 	// Holds are those that remain. They may keep points that would have expired, and objects.
 	Holds []Hold
-	// Future are the points that are dated after this machine's clock. They stay, and no rule counts them.
+	// Future are the points that are dated after this machine's clock, or the store's. They stay, and no rule counts them.
 	Future []string
 	// Outside are the points that are disputed, or not part of the history. They too stay uncounted, until they are older than all others.
 	Outside []string
@@ -44,6 +45,7 @@ type Pruned struct {
 type pruner struct {
 	marker
 	requests *unanswered
+	clock    *objstore.Clock
 	result   Pruned
 	standing *Standing
 
@@ -66,6 +68,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	}
 	p := &pruner{standing: o.Standing, marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
 	ctx, p.requests = watchRequests(ctx)
+	ctx, p.clock = objstore.WithClock(ctx)
 	err := p.choose(ctx, o)
 	if err == nil && !o.DryRun {
 		err = p.deleteChosen(ctx)
@@ -217,7 +220,7 @@ func (p *pruner) refuseCopies(ctx context.Context) error {
 // still the whole listing.
 func (p *pruner) choosePoints(ctx context.Context, rules Retention, all []outline) error {
 	var points []*backup.Point
-	byID, partial, now := map[string]*backup.Point{}, map[string]bool{}, time.Now()
+	byID, partial, now := map[string]*backup.Point{}, map[string]bool{}, p.clock.Bound(time.Now())
 	for _, o := range all {
 		if o.Time.After(now) {
 			p.result.Future = append(p.result.Future, o.ID)

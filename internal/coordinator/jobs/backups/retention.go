@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -106,6 +107,9 @@ func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 			if err == nil {
 				report.PointsDeleted, report.BytesDeleted = int64(len(pruned.Points)), pruned.Bytes
 				report.PointsKept, report.PointsHeld = int64(pruned.Kept), int64(pruned.Held)
+				if len(pruned.Future) > 0 {
+					return fmt.Errorf("points from %s on are dated after the store's clock or the coordinator's, so none of them expire; set the clocks right", pruned.Future[0])
+				}
 			}
 			return err
 		})

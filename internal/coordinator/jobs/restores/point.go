@@ -136,9 +136,8 @@ func pointWarnings(point *backup.Point, urls []string, errs []error) (warnings [
 }
 
 // holdWhileNeeded keeps trying to hold a job's point at each of its locations, since it reads any that comes to have the point.
-// It returns the locations once the job no longer needs them.
+// It also takes a hold again that a copy of the cluster's disks has released. It returns the locations once the job no longer needs them.
 func (rn *Runner) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
-	held := map[string]bool{}
 	for tries := 0; ; tries++ {
 		ctx, cancel := context.WithTimeout(rn.Context(), holdBackoff.After(tries))
 		err := rn.Await(ctx, func(v *health.View) bool { return cannotGoOn(job) && !v.NeedsBackup(job) })
@@ -152,19 +151,19 @@ func (rn *Runner) holdWhileNeeded(job *pb.JobRecord) (urls []string, _ error) {
 		if !due {
 			return urls, err
 		}
-		lacking := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return held[url] })
-		for i, err := range rn.atEach(rn.Context(), lacking, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
+		rn.atEach(rn.Context(), urls, holdTimeout, func(ctx context.Context, store objstore.RetryingStore) error {
 			if stands, err := hold.Stands(ctx, store); stands && err == nil {
 				return nil
 			}
 			b, err := repository.Open(ctx, store, rn.KeyFor(job.Request.Plaintext), hold.Point)
+			if err == nil {
+				err = rn.Confirm(ctx) // or else a later leader may have released it for good
+			}
 			if err != nil {
 				return err
 			}
 			return hold.Take(ctx, store, b)
-		}) {
-			held[lacking[i]] = err == nil
-		}
+		})
 	}
 }
 
