@@ -1,12 +1,9 @@
 package parquet
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/parquet-go/parquet-go/format"
 )
 
 // A cursor goes through one column of a row group. Each entry has two levels, which place it in its row, and a value
@@ -17,8 +14,9 @@ type cursor struct {
 }
 
 // open starts on a column chunk. It keeps the memory of the last one.
-func (c *cursor) open(leaf *node, chunk *format.ColumnMetaData, in io.Reader) {
-	c.leaf, c.in, c.codec, c.unread = leaf, bufio.NewReader(in), chunk.Codec, chunk.NumValues
+func (c *cursor) open(leaf *node, chunk *chunkMetaData, in io.Reader) {
+	c.leaf, c.chunk, c.unread = leaf, chunk, chunk.NumValues
+	c.in = newInput(in, chunk.TotalCompressedSize)
 	c.entry, c.entries, c.dictionary = 0, 0, values{}
 }
 
@@ -56,6 +54,9 @@ func (c *cursor) repeats(level byte) bool { return c.more() && c.repetitions[c.e
 
 // peek returns the bytes of the current value, which must be there. They last until the cursor has moved and is used again.
 func (c *cursor) peek() []byte {
+	if c.definition() != c.leaf.definition {
+		c.damaged(errors.New("its levels differ from those of the columns beside it"))
+	}
 	if len(c.indexes) > 0 {
 		return c.values.at(int(c.indexes[c.value]), c.leaf.width)
 	}

@@ -3,8 +3,6 @@ package parquet
 import (
 	"errors"
 	"io"
-
-	"github.com/parquet-go/parquet-go/format"
 )
 
 const (
@@ -19,7 +17,7 @@ const (
 )
 
 // extent returns where a column chunk begins and ends.
-func extent(chunk *format.ColumnMetaData) (start, end int64) {
+func extent(chunk *chunkMetaData) (start, end int64) {
 	if start = chunk.DictionaryPageOffset; start <= 0 || chunk.DataPageOffset > 0 && chunk.DataPageOffset < start {
 		start = chunk.DataPageOffset
 	}

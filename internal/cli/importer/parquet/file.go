@@ -2,21 +2,17 @@
 //
 // The library parquet-go parses the footer and the pages' headers, and decodes levels and values. This package goes through
 // the pages (page.go), interprets the schema (schema.go), puts rows together (rows.go), and writes each type (types.go).
-// What it cannot write exactly is refused.
+// What it cannot write exactly is refused, and every count and size is checked before memory is taken for it (footer.go, bounds.go).
 package parquet
 
 import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/longshore-db/longshore/internal/cli/importer/records"
 )
@@ -36,7 +32,7 @@ func HasMagic(head []byte) bool { return bytes.HasPrefix(head, []byte(magic)) }
 // A File is an open Parquet file, and the way from its rows to pairs.
 type File struct {
 	tail   *block
-	footer format.FileMetaData
+	footer footer
 	value  *node
 	keys   []*node
 	forms  []records.Form
@@ -69,29 +65,6 @@ func Open(source io.ReaderAt, size int64, columns records.Columns, partitions []
 		return nil, err
 	}
 	return f, f.checkChunks(len(root.leaves), size)
-}
-
-func (f *File) readFooter(size int64) error {
-	end := size - 8
-	start := end - int64(binary.LittleEndian.Uint32(f.tail.slice(end, size)))
-	if start < 4 {
-		return errors.New("the file is damaged: it is shorter than its footer")
-	}
-	held, err := f.tail.with(start, end)
-	if err != nil {
-		return err
-	}
-	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(held.slice(start, end))).Decode(&f.footer); err != nil {
-		return fmt.Errorf("the file's footer is damaged: %w", err)
-	}
-	var rows int64
-	for _, group := range f.footer.RowGroups {
-		rows += max(group.NumRows, 0)
-	}
-	if rows != f.footer.NumRows {
-		return fmt.Errorf("the file is damaged: it counts %d rows, and its row groups have %d", f.footer.NumRows, rows)
-	}
-	return nil
 }
 
 // An Ending is the digest of a file's last bytes. The zero value is for a file that was read all at once.
@@ -163,8 +136,8 @@ func (f *File) checkChunks(columns int, size int64) error {
 				return fmt.Errorf("column %q is encrypted; write the file again without that", leaf.path)
 			case codecs[chunk.MetaData.Codec] == nil:
 				return fmt.Errorf("the codec %v is not read; write the file with snappy, zstd, gzip, brotli or lz4", chunk.MetaData.Codec)
-			case start < 0 || end < start || end > size:
-				return fmt.Errorf("the file is damaged: column %q lies outside it", leaf.path)
+			case start < 0 || end < start || end > size || chunk.MetaData.NumValues < group.NumRows:
+				return fmt.Errorf("the file is damaged: column %q lies outside it, or lacks values", leaf.path)
 			}
 		}
 	}
@@ -174,7 +147,7 @@ func (f *File) checkChunks(columns int, size int64) error {
 // A Section is a run of row groups. Sections can be read at the same time.
 type Section struct {
 	file   *File
-	groups []*format.RowGroup
+	groups []*rowGroup
 	// Memory is about how much reading it holds.
 	Memory     int64
 	rowsBefore int64
@@ -190,10 +163,10 @@ func (f *File) Sections(share Share) (sections []Section) {
 	for i := range f.footer.RowGroups {
 		group := &f.footer.RowGroups[i]
 		before := rows
-		if rows += max(group.NumRows, 0); rows == before || i*share.Of/len(f.footer.RowGroups) != share.Number {
+		if rows += group.NumRows; rows == before || i*share.Of/len(f.footer.RowGroups) != share.Number {
 			continue
 		}
-		s := Section{file: f, groups: []*format.RowGroup{group}, rowsBefore: before, start: f.tail.start + int64(len(f.tail.data))}
+		s := Section{file: f, groups: []*rowGroup{group}, rowsBefore: before, start: f.tail.start + int64(len(f.tail.data))}
 		for _, leaf := range f.leaves {
 			chunk := &group.Columns[leaf.column].MetaData
 			start, end := extent(chunk)
@@ -212,12 +185,12 @@ func (f *File) Sections(share Share) (sections []Section) {
 
 // pageMemory estimates what one of a chunk's pages takes as it is stored, decompressed and decoded. A writer that
 // does not count its pages may make one of the whole chunk, as DuckDB does.
-func pageMemory(chunk *format.ColumnMetaData) int64 {
+func pageMemory(chunk *chunkMetaData) int64 {
 	var pages int64
 	for _, stats := range chunk.EncodingStats {
 		pages += int64(stats.Count)
 	}
-	return (chunk.TotalCompressedSize + 2*max(chunk.TotalUncompressedSize, 0)) / max(pages, 1)
+	return (chunk.TotalCompressedSize + 2*min(max(chunk.TotalUncompressedSize, 0), 1<<40)) / max(pages, 1)
 }
 
 // Read reads the section's rows. The request must have the columns that the file was opened with.
@@ -244,13 +217,13 @@ func (s Section) Read(request *records.Request) (err error) {
 // A failure is a panic that carries an error out of the recursion over a schema or a row.
 type failure struct{ err error }
 
-// catch turns a panic into an error. Besides failures, it takes the indexes and sizes that a damaged file puts out of range.
+// catch turns a panic into an error. Any but a failure means that a check of a damaged file is missing.
 func catch(err *error) {
 	switch cause := recover().(type) {
 	case nil:
 	case failure:
 		*err = cause.err
 	default:
-		*err = fmt.Errorf("the file is damaged: %v", cause)
+		*err = fmt.Errorf("the file is damaged, or its reader has a bug: panic: %v", cause)
 	}
 }

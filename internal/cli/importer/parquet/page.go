@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,51 +9,17 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/parquet-go/parquet-go/compress/brotli"
-	"github.com/parquet-go/parquet-go/compress/gzip"
-	"github.com/parquet-go/parquet-go/compress/snappy"
-	"github.com/parquet-go/parquet-go/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding"
 	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
 	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/encoding/plain"
 	"github.com/parquet-go/parquet-go/encoding/rle"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/pierrec/lz4/v4"
 )
-
-// codecs decompress src into dst, whose length is the size that the page's header gives.
-var codecs = map[format.CompressionCodec]func(dst, src []byte) ([]byte, error){
-	format.Uncompressed: func(dst, src []byte) ([]byte, error) { return append(dst[:0], src...), nil },
-	format.Snappy:       new(snappy.Codec).Decode,
-	format.Gzip:         new(gzip.Codec).Decode,
-	format.Brotli:       new(brotli.Codec).Decode,
-	format.Zstd:         new(zstd.Codec).Decode,
-	format.Lz4:          decodeHadoopLZ4,
-	format.Lz4Raw: func(dst, src []byte) ([]byte, error) {
-		n, err := lz4.UncompressBlock(src, dst)
-		return dst[:n], err
-	},
-}
-
-// decodeHadoopLZ4 reads frames, each a size and then the blocks that make it up, with their own sizes.
-func decodeHadoopLZ4(dst, src []byte) ([]byte, error) {
-	take := func(n int) []byte { taken := src[:n:len(src)]; src = src[n:]; return taken }
-	var done int
-	for len(src) > 0 {
-		for end := done + int(binary.BigEndian.Uint32(take(4))); done < end; {
-			n, err := lz4.UncompressBlock(take(int(binary.BigEndian.Uint32(take(4)))), dst[done:])
-			if done += n; err != nil {
-				return nil, err
-			}
-		}
-	}
-	return dst[:done], nil
-}
 
 // values holds the decoded values of a page.
 type values struct {
+	count   int
 	data    []byte
 	offsets []uint32 // of values of variable width
 	stride  int      // between others, which may be more than their width
@@ -74,8 +39,8 @@ type page struct {
 // A pageReader reads the pages of a column chunk, reusing its memory from one to the next.
 type pageReader struct {
 	leaf   *node
-	in     *bufio.Reader
-	codec  format.CompressionCodec
+	chunk  *chunkMetaData
+	in     input
 	unread int64 // entries
 	page
 
@@ -87,8 +52,14 @@ type pageReader struct {
 func (r *pageReader) next() error {
 	for r.entries = 0; r.entries == 0; {
 		var header format.PageHeader
-		if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(r.in)).Decode(&header); err != nil {
+		if err := r.in.decode(&header); err != nil {
 			return err
+		}
+		if header.CompressedPageSize < 0 || int64(header.CompressedPageSize) > r.in.left() {
+			return errPastEnd
+		}
+		if max(header.CompressedPageSize, header.UncompressedPageSize) > maxPage {
+			return errPageTooLarge
 		}
 		r.stored = resize(r.stored, int(header.CompressedPageSize))
 		if _, err := io.ReadFull(r.in, r.stored); err != nil {
@@ -121,7 +92,13 @@ func (r *pageReader) decompress(stored []byte, size int) (_ []byte, err error) {
 	if size == 0 {
 		return nil, nil
 	}
-	if r.text, err = codecs[r.codec](resize(r.text, size), stored); err == nil && len(r.text) != size {
+	// A size must be one that the bytes can stand for. The footer must vouch for it too, unless it is a usual one.
+	const usualRatio = 64
+	c, bytes := codecs[r.chunk.Codec], int64(len(stored))
+	if size < 0 || int64(size) > min(c.ratio*bytes, max(usualRatio*bytes, r.chunk.TotalUncompressedSize)) {
+		return nil, errOtherSize
+	}
+	if r.text, err = c.decode(resize(r.text, size), stored); err == nil && len(r.text) != size {
 		err = fmt.Errorf("a page has %d of its %d bytes", len(r.text), size)
 	}
 	return r.text, err
@@ -149,8 +126,9 @@ func (r *pageReader) decodeV1(size int, header *format.DataPageHeader) error {
 		if e := [...]format.Encoding{header.RepetitionLevelEncoding, header.DefinitionLevelEncoding}[i]; e != format.RLE {
 			return fmt.Errorf("the levels have the encoding %v", e)
 		}
-		end := 4 + int(binary.LittleEndian.Uint32(text))
-		levels[i], text = text[4:end], text[end:]
+		if levels[i], text, err = cutSized(text); err != nil {
+			return err
+		}
 	}
 	return r.decodeData(int(header.NumValues), levels[0], levels[1], header.Encoding, text)
 }
@@ -158,6 +136,9 @@ func (r *pageReader) decodeV1(size int, header *format.DataPageHeader) error {
 func (r *pageReader) decodeV2(size int, header *format.DataPageHeaderV2) (err error) {
 	middle := int(header.RepetitionLevelsByteLength)
 	end := middle + int(header.DefinitionLevelsByteLength)
+	if middle < 0 || end < middle || end > len(r.stored) {
+		return errPastEnd
+	}
 	text := r.stored[end:]
 	if !header.IsCompressed.Valid || header.IsCompressed.V {
 		text, err = r.decompress(text, size-end)
@@ -171,6 +152,9 @@ func (r *pageReader) decodeV2(size int, header *format.DataPageHeaderV2) (err er
 func (r *pageReader) decodeData(entries int, repetitions, definitions []byte, e format.Encoding, text []byte) (err error) {
 	if r.entries, r.unread = entries, r.unread-int64(entries); entries < 0 || r.unread < 0 {
 		return errors.New("the pages have more entries than the footer counts")
+	}
+	if entries > maxEntries {
+		return errPageTooLarge
 	}
 	if r.repetitions, err = decodeLevels(r.repetitions, repetitions, r.leaf.repetition, entries); err != nil {
 		return err
@@ -190,22 +174,41 @@ func (r *pageReader) decodeData(entries int, repetitions, definitions []byte, e 
 	case e != format.PlainDictionary && e != format.RLEDictionary: //nolint:staticcheck // Spark writes it
 		r.values = &r.own
 		return r.own.decode(r.leaf, e, text, count)
+	}
+	r.values = &r.dictionary
+	return r.decodeIndexes(text, count)
+}
+
+func (r *pageReader) decodeIndexes(text []byte, count int) error {
+	switch {
+	case len(text) == 0:
+		return errTooFew
 	case text[0] == 0: // the indexes have no bits
 		r.indexes = append(r.indexes, make([]int32, count)...)
 	default:
-		r.indexes, err = new(rle.DictionaryEncoding).DecodeInt32(r.indexes, text)
+		runs, err := firstRuns(text[1:], int(text[0]), count)
+		if err != nil {
+			return err
+		}
+		if r.indexes, err = new(rle.DictionaryEncoding).DecodeInt32(r.indexes, text[:1+len(runs)]); err != nil {
+			return err
+		}
 	}
-	if r.values = &r.dictionary; err == nil && len(r.indexes) < count {
-		err = errTooFew
+	for _, index := range r.indexes[:count] {
+		if index < 0 || int(index) >= r.dictionary.count {
+			return errors.New("an index is outside the dictionary")
+		}
 	}
-	return err
+	return nil
 }
-
-var errTooFew = errors.New("a page has fewer values than its header counts")
 
 func decodeLevels(dst, src []byte, highest byte, entries int) ([]byte, error) {
 	if highest == 0 {
 		return nil, nil
+	}
+	src, err := firstRuns(src, bits.Len8(highest), entries)
+	if err != nil {
+		return nil, err
 	}
 	levels, err := (&rle.Encoding{BitWidth: bits.Len8(highest)}).DecodeLevels(dst[:0], src)
 	switch {
@@ -225,7 +228,10 @@ var byteArrayEncodings = map[format.Encoding]encoding.Encoding{
 
 // decode reads count values of a leaf. The result may point into text.
 func (v *values) decode(leaf *node, e format.Encoding, text []byte, count int) (err error) {
-	v.stride = leaf.width
+	if text, err = checkValues(leaf.width, e, text, count); err != nil {
+		return err
+	}
+	v.count, v.stride = count, leaf.width
 	switch fixed := leaf.width > 0; {
 	case leaf.width == variableWidth && byteArrayEncodings[e] != nil:
 		v.buffer, v.offsets, err = byteArrayEncodings[e].DecodeByteArray(v.buffer[:0], text, v.offsets[:0])
@@ -260,6 +266,25 @@ func (v *values) decode(leaf *node, e format.Encoding, text []byte, count int) (
 		err = errTooFew
 	}
 	return err
+}
+
+// checkValues checks the counts and lengths in a page's values, and returns the bytes to decode.
+func checkValues(width int, e format.Encoding, text []byte, count int) (_ []byte, err error) {
+	switch {
+	case e == format.Plain && width == variableWidth:
+		err = checkPlainStrings(text)
+	case e == format.RLE:
+		runs, _, err := cutSized(text)
+		if err == nil {
+			runs, err = firstRuns(runs, 1, count)
+		}
+		return append(binary.LittleEndian.AppendUint32(nil, uint32(len(runs))), runs...), err
+	case e == format.DeltaBinaryPacked:
+		_, err = afterDeltas(text, count)
+	case e == format.DeltaLengthByteArray || e == format.DeltaByteArray:
+		err = checkDeltaStrings(text, count, e == format.DeltaByteArray)
+	}
+	return text, err
 }
 
 var booleans = []byte{0, 1}

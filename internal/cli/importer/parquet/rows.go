@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/parquet-go/parquet-go/format"
-
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cli/importer/records"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
@@ -25,7 +23,7 @@ type rowReader struct {
 	names             [][]byte // of the entries of the maps that are being written
 }
 
-func (r *rowReader) readGroup(group *format.RowGroup, held *block) error {
+func (r *rowReader) readGroup(group *rowGroup, held *block) error {
 	r.open(group, held)
 	var onlyKeys []*node
 	for _, leaf := range r.leaves {
@@ -51,7 +49,7 @@ func (r *rowReader) readGroup(group *format.RowGroup, held *block) error {
 }
 
 // open starts fetching the columns that are not held yet. Each gets a part of the window by its size, so all last about as many rows.
-func (r *rowReader) open(group *format.RowGroup, held *block) {
+func (r *rowReader) open(group *rowGroup, held *block) {
 	var total int64
 	for _, leaf := range r.leaves {
 		total += group.Columns[leaf.column].MetaData.TotalCompressedSize

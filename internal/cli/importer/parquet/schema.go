@@ -64,10 +64,9 @@ type schemaParser struct {
 type levels struct{ definition, repetition byte }
 
 // parseSchema returns the struct that is a row, with the partitions that it lacks as its last fields.
-func parseSchema(footer *format.FileMetaData, partitions []records.Partition) *node {
-	elements := footer.Schema
-	p := &schemaParser{rest: elements[1:], julian: hasJulianDates(footer)}
-	root := p.parseStruct(&elements[0], "", levels{})
+func parseSchema(footer *footer, partitions []records.Partition) *node {
+	p := &schemaParser{rest: footer.Schema, julian: hasJulianDates(footer)}
+	root := p.parseStruct(p.take(), "", levels{})
 	for _, partition := range partitions {
 		if !slices.Contains(root.names, partition.Name) {
 			root.addField(partition.Name, &node{kind: partitionNode, partition: partition, scalar: textScalar})
@@ -77,14 +76,18 @@ func parseSchema(footer *format.FileMetaData, partitions []records.Partition) *n
 }
 
 // hasJulianDates reports whether Spark wrote the file with its old calendar, which other programs do not share.
-func hasJulianDates(footer *format.FileMetaData) bool {
-	return slices.ContainsFunc(footer.KeyValueMetadata, func(kv format.KeyValue) bool {
+func hasJulianDates(footer *footer) bool {
+	return slices.ContainsFunc(footer.Metadata, func(kv metadataEntry) bool {
 		return kv.Key == "org.apache.spark.legacyDateTime" || kv.Key == "org.apache.spark.legacyINT96" ||
 			kv.Key == "org.apache.spark.version" && strings.HasPrefix(kv.Value, "2.")
 	})
 }
 
+// take returns the next element, which is followed by at least as many as it has children.
 func (p *schemaParser) take() *format.SchemaElement {
+	if len(p.rest) == 0 || int(p.rest[0].NumChildren.V) >= len(p.rest) {
+		panic(failure{errors.New("the file is damaged: its schema is cut short")})
+	}
 	e := &p.rest[0]
 	p.rest = p.rest[1:]
 	return e
@@ -113,6 +116,9 @@ func (p *schemaParser) parseType(e *format.SchemaElement, path string, at levels
 	}
 	if e.Type.Valid && e.NumChildren.V == 0 {
 		n := &node{kind: leafNode, path: path, definition: at.definition, repetition: at.repetition, column: p.columns, width: widthOf(e)}
+		if n.width == 0 {
+			panic(failure{fmt.Errorf("the file is damaged: column %q has no type, or no width", path)})
+		}
 		n.leaves = []*node{n}
 		n.scalar, n.unreadable = scalarOf(e, p.julian)
 		p.columns++
@@ -210,7 +216,7 @@ func (n *node) check() (err error) {
 func widthOf(e *format.SchemaElement) int {
 	return map[format.Type]int{
 		format.Boolean: bitWidth, format.Int32: 4, format.Int64: 8, format.Int96: 12, format.Float: 4, format.Double: 8,
-		format.ByteArray: variableWidth, format.FixedLenByteArray: int(e.TypeLength.V),
+		format.ByteArray: variableWidth, format.FixedLenByteArray: max(int(e.TypeLength.V), 0),
 	}[e.Type.V]
 }
 

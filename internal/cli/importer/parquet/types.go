@@ -76,11 +76,11 @@ func scalarOf(e *format.SchemaElement, julian bool) (scalar, error) {
 	case *format.DateType:
 		s, fits = quoted(records.Date, dateWriter(julian)), physical == format.Int32
 	case *format.TimeType:
-		s, fits = quoted(records.Time, timeWriter(perSecond(t.Unit), t.IsAdjustedToUTC)), integer
+		s, fits = quoted(records.Time, timeWriter(perSecond(t.Unit), t.IsAdjustedToUTC)), integer && t.Unit.Value != nil
 	case *format.TimestampType:
 		units := perSecond(t.Unit)
 		s = timestampScalar(t.IsAdjustedToUTC, julian, func(raw []byte) time.Time { return time.Unix(signed(raw)/units, signed(raw)%units*(1e9/units)) })
-		fits = physical == format.Int64
+		fits = physical == format.Int64 && t.Unit.Value != nil
 	}
 	if !fits {
 		return scalar{}, fmt.Errorf("the type %T on %v is not read; cast it to another when you write the file", logicalType(e), physical)
@@ -246,7 +246,13 @@ const day = 24 * 60 * 60
 
 var errJulian = errors.New("Spark wrote this date or time in its legacy calendar, in which it means another day; write the file with the rebase mode CORRECTED") //nolint:staticcheck // a name
 
-func perSecond(unit format.TimeUnit) int64 { return int64(time.Second / unit.Value.Duration()) }
+// perSecond returns 0 for a unit that is not known.
+func perSecond(unit format.TimeUnit) int64 {
+	if unit.Value == nil {
+		return 0
+	}
+	return int64(time.Second / unit.Value.Duration())
+}
 
 func dateWriter(julian bool) writer {
 	return func(dst, raw []byte) ([]byte, error) {

@@ -217,6 +217,50 @@ def write_with_duckdb():
     return db
 
 
+def write_variants():
+    """Writes sound files that Arrow reads and no longer writes, by changing their footers, and files whose pages have no values."""
+    table = pa.table({"id": range(70), "nothing": pa.array([None] * 70, pa.int32())})
+    for name, old, new, options in [
+        ("plain-lz4", b"\x02id\x15\x0e", b"\x02id\x15\x0a", dict(compression="lz4")),
+        ("no-value", b"\x04note\x18\x01x", b"\x04note", {}),
+        ("uncounted", b"\x16\x8c\x01\x19\x1c", b"\x16\x00\x19\x1c", {}),
+    ]:
+        with pq.ParquetWriter(f"{name}.parquet", table.schema, store_schema=False, **options) as writer:
+            writer.write_table(table)
+            writer.add_key_value_metadata({"note": "x"})
+        with open(f"{name}.parquet", "r+b") as file:
+            data = file.read()
+            start = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+            assert data[start:].count(old) == 1
+            footer = data[start:-8].replace(old, new)
+            file.seek(start)
+            file.write(footer + struct.pack("<I", len(footer)) + b"PAR1")
+            file.truncate()
+        expect(name, pq.read_table(f"{name}.parquet"))
+    for codec in "none", "snappy", "zstd":
+        for dictionary in False, True:
+            name = f"empty-pages-{codec}-{dictionary}"
+            with pq.ParquetWriter(f"{name}.parquet", table.schema, compression=codec, use_dictionary=dictionary, data_page_version="2.0") as writer:
+                for rows in table[:0], table[:1], table[:0], table[1:]:
+                    writer.write_table(rows)
+            expect(name, pq.read_table(f"{name}.parquet"))
+
+
+def write_small():
+    """Writes a few rows in each codec and encoding, for a test to damage."""
+    os.mkdir("small")
+    names = ["id", "bool", "int32", "int64", "double", "decimal9", "string", "binary", "fixed", "time_ms", "ms", "structs", "map"]
+    table = pq.read_table("arrow-snappy.parquet", columns=names)[:40]
+    deltas = {"id": "DELTA_BINARY_PACKED", "int32": "DELTA_BINARY_PACKED", "string": "DELTA_BYTE_ARRAY", "fixed": "DELTA_BYTE_ARRAY",
+              "binary": "DELTA_LENGTH_BYTE_ARRAY", "bool": "RLE", "double": "BYTE_STREAM_SPLIT"}
+    for name, options in {
+        **{codec: dict(compression=codec) for codec in ("none", "snappy", "gzip", "brotli", "zstd", "lz4")},
+        "v2": dict(compression="none", data_page_version="2.0", use_dictionary=False, row_group_size=25),
+        "delta": dict(compression="none", use_dictionary=False, column_encoding=deltas),
+    }.items():
+        pq.write_table(table, f"small/{name}.parquet", store_schema=False, **options)
+
+
 def write_cases():
     """Writes the files for which the tests have their own answers."""
     os.mkdir("cases")
@@ -238,6 +282,8 @@ os.chdir(sys.argv[1])
 write_cases()
 keys = write_with_arrow()
 db = write_with_duckdb()
+write_variants()
+write_small()
 pq.write_table(keys, "keys.parquet")
 for column in SORTABLE:
     # DuckDB takes -0 for 0.
