@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // An input may be one partition or file of a table. The signs that dataFiles refuses are then in a folder above it.
 
 // A holdsFunc reports whether a folder, given by its absolute path, has an entry whose name ends in suffix.
-// One that is missing, or may not be listed, has none.
+// One that may not be listed has, if anything else shows that.
 type holdsFunc func(ctx context.Context, folder, suffix string) (bool, error)
 
 // checkEnclosing refuses an input that lies anywhere below a table's log, or in the output of an unfinished job.
@@ -52,7 +53,11 @@ func (l *Listing) checkEnclosing(ctx context.Context, root, name string, isFile 
 func isPartition(folder string) bool { return strings.Contains(path.Base(folder), "=") }
 
 func localHolds(_ context.Context, folder, suffix string) (bool, error) {
-	entries, _ := os.ReadDir(folder)
+	entries, err := os.ReadDir(folder)
+	if errors.Is(err, fs.ErrPermission) && suffix == "" { // the folder is there, and only a table or a job has one of its name
+		_, err = os.Stat(folder)
+		return err == nil, nil
+	}
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return strings.HasSuffix(e.Name(), suffix) }), nil
 }
 
@@ -66,9 +71,26 @@ func bucketHolds(store objstore.RetryingStore) holdsFunc {
 				stop()
 			}
 		})
-		if found || errors.Is(err, objstore.ErrDenied) {
-			return found, nil
+		if found {
+			return true, nil
 		}
-		return false, err
+		if !errors.Is(err, objstore.ErrDenied) {
+			return false, err
+		}
+		for _, name := range usualNames[path.Base(folder)] {
+			switch _, err := store.Stat(ctx, path.Join(folder[1:], name)); {
+			case err == nil:
+				return true, nil
+			case !objstore.Lasting(err):
+				return false, err
+			}
+		}
+		return false, nil
 	}
+}
+
+// usualNames gives, for the folders of tables' logs, objects that can be read without a listing. Delta's first entry goes only after a checkpoint.
+var usualNames = map[string][]string{
+	"_delta_log": {"00000000000000000000.json", "_last_checkpoint"}, ".hoodie": {"hoodie.properties"},
+	"_spark_metadata": {"0"}, "metadata": {"version-hint.text"},
 }

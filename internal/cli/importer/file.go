@@ -43,7 +43,7 @@ func statLocal(path, name string) (objstore.Entry, error) {
 	if err := unix.Stat(path, &info); err != nil {
 		return objstore.Entry{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return objstore.Entry{Name: name, Size: info.Size, ETag: fmt.Sprintf("%d.%d %d", info.Mtim.Sec, info.Mtim.Nsec, info.Ctim.Nano())}, nil
+	return objstore.Entry{Name: name, Size: info.Size, ETag: fmt.Sprintf("%d.%d %d", info.Mtim.Sec, info.Mtim.Nsec, info.Ctim.Nano()), Written: info.Mtim.Sec}, nil
 }
 
 var errChanged = errors.New("the file changed while it was being read; try again once nothing writes to it")
@@ -64,14 +64,53 @@ func watchFile(in io.Reader) (check func() error) {
 	return func() error { return nil }
 }
 
+// An object is a file in a bucket.
 type object struct {
 	store objstore.RetryingStore
 	name  string
+	size  int64 // as it was listed; negative if the store does not say
 }
 
-func (o object) open(ctx context.Context) (io.ReadCloser, error) { return o.store.Get(ctx, o.name) }
+func (o object) open(ctx context.Context) (io.ReadCloser, error) {
+	body, err := o.store.Get(ctx, o.name)
+	if err != nil || o.size < 0 {
+		return body, err
+	}
+	return &countedBody{ReadCloser: body, want: o.size}, nil
+}
 
-func (o object) stat(ctx context.Context) (objstore.Entry, error) { return o.store.Stat(ctx, o.name) }
+// A countedBody fails in place of ending, unless it has had all its bytes. A gateway can end a download early, and leave no sign.
+type countedBody struct {
+	io.ReadCloser
+	got, want int64
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.got += int64(n)
+	if errors.Is(err, io.EOF) && b.got != b.want {
+		err = fmt.Errorf("the download had %d of the object's %d bytes, so it was cut or the object has changed; try again", b.got, b.want)
+	}
+	return n, err
+}
+
+// stat takes the size from a listing if a read does not state it, and the listing is allowed.
+func (o object) stat(ctx context.Context) (objstore.Entry, error) {
+	e, err := o.store.Stat(ctx, o.name)
+	if err != nil || e.Size != objstore.UnknownSize {
+		return e, err
+	}
+	err = o.store.ListPart(ctx, o.name, "", func(first objstore.Entry) bool {
+		if first.Name == o.name {
+			e.Size = first.Size
+		}
+		return false
+	})
+	if errors.Is(err, objstore.ErrDenied) || errors.Is(err, fs.ErrInvalid) {
+		return e, nil
+	}
+	return e, err
+}
 
 func (o object) readAt(ctx context.Context, p []byte, offset int64) (int, error) {
 	body, err := o.store.GetRange(ctx, o.name, offset, int64(len(p)))

@@ -141,7 +141,7 @@ func (l *Listing) addPath(ctx context.Context, name string) error {
 }
 
 func localInput(name, place string, e objstore.Entry) Input {
-	seconds, _, _ := strings.Cut(e.ETag, ".") // of its time of change, which any copy that keeps times has too
+	seconds := fmt.Sprint(e.Written) // which any copy that keeps times has too
 	return Input{Name: name, file: localFile(name), size: e.Size, place: place, etag: e.ETag, version: seconds, partitions: partitionsOf(name)}
 }
 
@@ -167,7 +167,8 @@ func walk(root, folder string) (entries []objstore.Entry, _ error) {
 	for _, child := range children {
 		name := path.Join(folder, child.Name())
 		if isHidden(child.Name()) {
-			entries = append(entries, objstore.Entry{Name: name})
+			e, _ := statLocal(root+"/"+name, name) // only a marker's time matters, and that of a broken link does not
+			entries = append(entries, objstore.Entry{Name: name, Written: e.Written})
 			continue
 		}
 		info, err := os.Stat(root + "/" + name)
@@ -223,12 +224,12 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 	root := bucket.Scheme + "://" + bucket.Host
 	input := func(name string, e objstore.Entry) Input {
 		place := root + "/" + name
-		return Input{Name: place, file: object{store, name}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
+		return Input{Name: place, file: object{store, name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {
 		var e objstore.Entry
-		if e, asObject = store.Stat(ctx, name); asObject == nil {
+		if e, asObject = (object{store: store, name: name}).stat(ctx); asObject == nil {
 			l.addNamed(input(name, e))
 			return l.checkEnclosing(ctx, root, "/"+name, true, bucketHolds(store))
 		}
@@ -262,7 +263,7 @@ func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string
 		if !fs.ValidPath(e.Name) || e.Name == "." {
 			odd = cmp.Or(odd, e.Name)
 		}
-		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag})
+		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag, Written: e.Written})
 	})
 	if err == nil && odd != "" {
 		err = fmt.Errorf(`the object %q cannot be read, since a part of its name is empty, "." or ".."; rename or delete it`, odd)
@@ -281,25 +282,19 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	if err == nil {
 		err = checkCommitted(ctx, entries, f.entries, input)
 	}
-	var finished map[string]bool // the files and folders that a marker covers
+	var finished map[string]bool // the files that a marker covers
 	if err == nil {
 		finished, err = checkManifests(ctx, entries, f.entries, input)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.name, err)
 	}
-	for _, e := range entries {
-		if path.Base(e.Name) == "_SUCCESS" {
-			finished[path.Dir(e.Name)] = true
-		}
+	for _, name := range markedFiles(entries, f.entries) {
+		finished[name] = true
 	}
 	for _, e := range f.entries {
 		in := input(e)
-		name := e.Name
-		for name != "." && !finished[name] {
-			name = path.Dir(name)
-		}
-		in.finished = finished[name]
+		in.finished = finished[e.Name]
 		if !in.finished && l.unmarked == "" {
 			l.unmarked = in.Name
 		}

@@ -87,15 +87,16 @@ func TestAFolderMustHaveTheFilesThatItsManifestLists(t *testing.T) {
 			second = start + "0001_part_00"
 		}
 		listOf := func(names ...string) string {
-			return `{"entries": [{"url": "s3://elsewhere/out/` + strings.Join(names, `"}, {"url": "s3://elsewhere/out/`) + `", "meta": {"content_length": 5}}]}`
+			return `{"entries": [{"url": "s3://elsewhere/out/` + strings.Join(names, `"}, {"url": "s3://elsewhere/out/`) + `", "meta": {"content_length": 9}}]}`
 		}
 		for manifest, want := range map[string]string{
-			listOf(first, second):                       "",
-			listOf(first, second, start+"0002_part_00"): "0002_part_00, which the folder lacks",
-			listOf(first):                               "does not list " + second,
-			`{"entries": [`:                             "cannot read",
-			`{"id": 3}`:                                 "cannot read",
-			"":                                          "--assume-finished",
+			listOf(first, second):                                    "",
+			listOf(first, second, start+"0002_part_00"):              "0002_part_00, which the folder lacks",
+			strings.Replace(listOf(first, second), ": 9", ": 10", 1): "has 9 bytes",
+			listOf(first):   "does not list " + second,
+			`{"entries": [`: "cannot read",
+			`{"id": 3}`:     "cannot read",
+			"":              "--assume-finished",
 		} {
 			_, places := inBothPlaces(t, map[string]string{"t/" + first: "id,v\n1,a\n", "t/" + second: "id,v\n2,b\n", "t/" + start + "manifest": manifest})
 			for _, place := range places {

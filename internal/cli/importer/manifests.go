@@ -17,12 +17,13 @@ import (
 // isManifest matches the file in which Redshift lists the others. Its name begins as theirs do: it is orders_manifest beside orders_0000_part_00.
 var isManifest = regexp.MustCompile(`(^|/)([^/]*[^[:alnum:]/])?manifest$`).MatchString
 
-// checkManifests fails unless a folder has exactly the files that its manifests list. It returns those.
+// checkManifests fails unless a folder has exactly the files that its manifests list, with any sizes that those give. It returns those.
 // A manifest gives whole URLs, and the folder may be a copy, so only their ends are compared.
 func checkManifests(ctx context.Context, entries, files []objstore.Entry, input func(objstore.Entry) Input) (listed map[string]bool, _ error) {
-	listed, present := map[string]bool{}, map[string]bool{}
+	listed, present, sizes := map[string]bool{}, map[string]bool{}, map[string]int64{}
 	for _, e := range files {
 		present[e.Name] = true
+		sizes[e.Name] = e.Size
 	}
 	starts := map[string]string{} // by the start of the names that it covers, each manifest
 	for _, e := range entries {
@@ -31,7 +32,10 @@ func checkManifests(ctx context.Context, entries, files []objstore.Entry, input 
 		}
 		var manifest struct {
 			Entries []struct {
-				URL string `json:"url"`
+				URL  string `json:"url"`
+				Meta struct {
+					Size *int64 `json:"content_length"`
+				} `json:"meta"`
 			} `json:"entries"`
 		}
 		err := input(e).read(ctx, func(r *bufio.Reader) error { return json.UnmarshalRead(r, &manifest) })
@@ -50,7 +54,11 @@ func checkManifests(ctx context.Context, entries, files []objstore.Entry, input 
 			if name == "" {
 				return nil, fmt.Errorf("%s lists %s, which the folder lacks", e.Name, entry.URL)
 			}
-			listed[path.Join(path.Dir(e.Name), name)] = true
+			name = path.Join(path.Dir(e.Name), name)
+			if size := entry.Meta.Size; size != nil && *size != sizes[name] {
+				return nil, fmt.Errorf("%s has %d bytes, and %s says %d, so it is cut short or from another job; copy or unload it again", name, sizes[name], e.Name, *size)
+			}
+			listed[name] = true
 		}
 	}
 	for _, e := range files {

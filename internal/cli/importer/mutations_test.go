@@ -75,6 +75,22 @@ func testMutations(t *testing.T, dir string) {
 	}
 }
 
+// The pages of an optional column begin with levels, which would pass for values if the footer made it required.
+func testDamagedSchema(t *testing.T, dir string) {
+	file, _ := os.ReadFile(dir + "/cases/sorted.parquet")
+	at := bytes.Index(file, []byte("\x25\x02\x18\x02id")) + 1
+	if at == 0 {
+		t.Fatal("the schema has no optional id")
+	}
+	for bit := range 8 {
+		damaged := slices.Clone(file)
+		damaged[at] ^= 1 << bit
+		wantError(t, readDamaged(t, "the file", damaged), "damaged")
+	}
+	file[at+3] = 'I'
+	wantError(t, readDamaged(t, "the file", file), "another name")
+}
+
 func TestAParquetFooterCannotAskForMuch(t *testing.T) {
 	withFooter := func(footer string, size int) []byte {
 		return append(binary.LittleEndian.AppendUint32([]byte("PAR1"+footer), uint32(size)), "PAR1"...)

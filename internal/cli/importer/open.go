@@ -67,7 +67,11 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 		in.Reader = body
 	}
 	checkUnchanged := watchFile(in.Reader)
-	text, err := Decompress(in.Reader, in.Name)
+	source, name, err := in.withoutContentEncoding()
+	if err != nil {
+		return fmt.Errorf("%s: %w", in.Name, err)
+	}
+	text, err := Decompress(source, name)
 	if err != nil {
 		return err
 	}
@@ -83,6 +87,32 @@ func (in Input) read(ctx context.Context, use func(*bufio.Reader) error) error {
 		return fmt.Errorf("%s: %w", in.Name, err)
 	}
 	return nil
+}
+
+const gzipMagic = "\x1f\x8b"
+
+// withoutContentEncoding returns the input's bytes, and a name that tells their compression. An uploader may compress
+// an object and say so only in its Content-Encoding. A file that was named .gz then has one layer of gzip, or two.
+func (in Input) withoutContentEncoding() (_ io.Reader, name string, _ error) {
+	source, name := in.Reader, in.Name
+	if _, stored := in.file.(object); !stored {
+		return source, name, nil
+	}
+	for range 2 {
+		buffered := bufio.NewReader(source)
+		head, err := buffered.Peek(len(gzipMagic))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, "", err
+		}
+		if string(head) != gzipMagic {
+			return buffered, name, nil
+		}
+		if source, err = gzip.NewReader(buffered); err != nil {
+			return nil, "", err
+		}
+		name = strings.TrimSuffix(strings.ToLower(name), ".gz")
+	}
+	return source, name, nil
 }
 
 func (in Input) namedParquet() bool { return strings.EqualFold(filepath.Ext(in.Name), ".parquet") }

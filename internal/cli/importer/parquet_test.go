@@ -78,7 +78,7 @@ func TestParquetThatOtherProgramsWrote(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T, string){
 		"reads as it does there": testSameRows, "bad rows": testBadParquetRows, "schemas": testSchemas, "damage": testDamage, "parts": testPartsOfOneFile,
-		"replaced": testReplacedFile, "mutations": testMutations,
+		"replaced": testReplacedFile, "mutations": testMutations, "encoded": testEncodedParquet, "damaged schema": testDamagedSchema,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, dir) })
 	}

@@ -90,7 +90,14 @@ func (r *reader) examine(ctx context.Context, in Input) (*parquet.File, error) {
 	if r.Table == "" {
 		return nil, errNeedsKey
 	}
-	return parquet.Open(source, in.size, r.Columns, in.partitions)
+	file, err := parquet.Open(source, in.size, r.Columns, in.partitions)
+	if _, stored := in.file.(object); stored && err != nil {
+		head := make([]byte, len(gzipMagic))
+		if n, _ := source.ReadAt(head, 0); string(head[:n]) == gzipMagic { // by its Content-Encoding, so it is a stream
+			return nil, nil
+		}
+	}
+	return file, err
 }
 
 func (r *reader) startParquet(ctx context.Context, lanes *lanes, i int, file *parquet.File) error {

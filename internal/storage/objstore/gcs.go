@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 )
 
 const (
@@ -66,15 +67,20 @@ func (g *gcsBucket) objectURL(key string) string {
 	return g.objectsURL + "/" + strings.ReplaceAll(url.QueryEscape(key), "+", "%20") // PathEscape leaves reserved characters
 }
 
+// get returns an object's bytes as they are stored, as the other clouds do. Google decompresses one that is labelled
+// as gzip, and ignores the range, unless the request accepts gzip. Only then does it, or a gateway might compress others.
 func (g *gcsBucket) get(ctx context.Context, key string, offset, length int64) (Object, error) {
 	req, err := g.newRequest(ctx, http.MethodGet, g.objectURL(key)+"?alt=media", nil)
 	if err != nil {
 		return Object{}, err
 	}
 	setRange(req, offset, length)
-	resp, err := g.transport.Do(req)
-	if err == nil {
-		resp, err = g.followDownload(req, resp)
+	resp, err := g.download(req)
+	if err == nil && resp.Header.Get("X-Goog-Stored-Content-Encoding") == "gzip" && resp.Header.Get("Content-Encoding") == "" {
+		_ = resp.Body.Close() // it has nothing of use
+		req = req.Clone(ctx)
+		req.Header.Set("Accept-Encoding", "gzip")
+		resp, err = g.download(req)
 	}
 	if err != nil {
 		return Object{}, err
@@ -86,9 +92,13 @@ func (g *gcsBucket) get(ctx context.Context, key string, offset, length int64) (
 	return servedObject(resp, offset, length)
 }
 
-// followDownload follows the redirect with which the API may send a download elsewhere. The token goes along,
+// download sends a request, and follows the redirect with which the API may send it elsewhere. The token goes along,
 // so the target must be the same object, at the same endpoint or another of Google's.
-func (g *gcsBucket) followDownload(req *http.Request, resp *http.Response) (*http.Response, error) {
+func (g *gcsBucket) download(req *http.Request) (*http.Response, error) {
+	resp, err := g.transport.Do(req)
+	if err != nil {
+		return nil, err
+	}
 	to, err := resp.Location()
 	if err != nil || resp.StatusCode/100 != 3 {
 		return resp, nil //nolint:nilerr // it is no redirect
@@ -165,7 +175,7 @@ func (g *gcsBucket) delete(ctx context.Context, key string) error {
 }
 
 func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page []Entry, next string, err error) {
-	query := url.Values{"fields": {"kind,nextPageToken,items(name,size,etag)"}, "prettyPrint": {"false"}}
+	query := url.Values{"fields": {"kind,nextPageToken,items(name,size,etag,updated)"}, "prettyPrint": {"false"}}
 	for name, value := range map[string]string{"prefix": prefix, "startOffset": after, "pageToken": token} {
 		if value != "" {
 			query.Set(name, value)
@@ -179,7 +189,8 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 		Kind, NextPageToken string
 		Items               []struct {
 			gcsObject
-			ETag string
+			ETag    string
+			Updated time.Time
 		}
 	}
 	if err := g.call(req, &reply); err != nil {
@@ -189,7 +200,7 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 		return nil, "", errForeignAnswer
 	}
 	for _, o := range reply.Items {
-		page = append(page, Entry{Name: o.Name, Size: o.Size, ETag: o.ETag}) // every storage class can be read at once
+		page = append(page, Entry{Name: o.Name, Size: o.Size, ETag: o.ETag, Written: unixSeconds(o.Updated)}) // every storage class can be read at once
 	}
 	return page, reply.NextPageToken, nil
 }

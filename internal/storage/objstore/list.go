@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,7 +32,11 @@ type Entry struct {
 	Cold bool
 	// ETag changes whenever the object's contents do. A directory gives none.
 	ETag string
+	// Written is when a bucket stored it, in Unix seconds, or 0 if that is not known.
+	Written int64
 }
+
+func unixSeconds(t time.Time) int64 { return max(t.Unix(), 0) }
 
 // A lister is a Store that can list a folder, as all that Open returns can.
 type lister interface {

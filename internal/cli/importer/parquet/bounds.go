@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -25,8 +26,8 @@ var (
 	errPageTooLarge = errors.New("a page passes the limit of 1 GiB or 134,217,728 values; write the file with smaller pages or row groups")
 )
 
-// firstRuns returns the runs, of values that are width bits wide, that hold the first count values of src.
-func firstRuns(src []byte, width, count int) ([]byte, error) {
+// runsOf returns the runs in src, of values that are width bits wide. They must hold about count values.
+func runsOf(src []byte, width, count int) ([]byte, error) {
 	var end int
 	for count > 0 {
 		header, n := binary.Uvarint(src[min(end, len(src)):])
@@ -45,6 +46,9 @@ func firstRuns(src []byte, width, count int) ([]byte, error) {
 	}
 	if end > len(src) {
 		return nil, errTooFew
+	}
+	if len(bytes.TrimLeft(src[end:], "\x00")) > 0 { // some writers add zeros to a page
+		return nil, errTooMany
 	}
 	return src[:end], nil
 }

@@ -136,6 +136,8 @@ func (f *File) checkChunks(columns int, size int64) error {
 				return fmt.Errorf("column %q is encrypted; write the file again without that", leaf.path)
 			case codecs[chunk.MetaData.Codec] == nil:
 				return fmt.Errorf("the codec %v is not read; write the file with snappy, zstd, gzip, brotli or lz4", chunk.MetaData.Codec)
+			case !chunk.MetaData.fits(leaf):
+				return fmt.Errorf("the file is damaged: column %q has another name or type in a row group than in the schema", leaf.path)
 			case start < 0 || end < start || end > size || chunk.MetaData.NumValues < group.NumRows:
 				return fmt.Errorf("the file is damaged: column %q lies outside it, or lacks values", leaf.path)
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -43,6 +44,8 @@ type columnChunk struct {
 }
 
 type chunkMetaData struct {
+	Type                  format.Type                `thrift:"1,required"`
+	Path                  []string                   `thrift:"3,optional"`
 	Codec                 format.CompressionCodec    `thrift:"4,required"`
 	NumValues             int64                      `thrift:"5,required"`
 	TotalUncompressedSize int64                      `thrift:"6,required"`
@@ -50,6 +53,16 @@ type chunkMetaData struct {
 	DataPageOffset        int64                      `thrift:"9,required"`
 	DictionaryPageOffset  int64                      `thrift:"11,optional"`
 	EncodingStats         []format.PageEncodingStats `thrift:"13,optional"`
+	Sizes                 format.SizeStatistics      `thrift:"16,optional"`
+}
+
+// fits reports whether what a chunk says of its column agrees with the schema. The footer has no checksum, so nothing else shows damage to that.
+func (c *chunkMetaData) fits(leaf *node) bool {
+	counts := func(histogram []int64, highest byte) bool {
+		return len(histogram) == 0 || len(histogram) == int(highest)+1
+	}
+	named := len(c.Path) == 0 || c.Path[0] == "" || strings.HasPrefix(leaf.path+".", c.Path[0]+".")
+	return named && c.Type == leaf.physical && counts(c.Sizes.DefinitionLevelHistogram, leaf.definition) && counts(c.Sizes.RepetitionLevelHistogram, leaf.repetition)
 }
 
 func (f *File) readFooter(size int64) error {

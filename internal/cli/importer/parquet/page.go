@@ -186,7 +186,7 @@ func (r *pageReader) decodeIndexes(text []byte, count int) error {
 	case text[0] == 0: // the indexes have no bits
 		r.indexes = append(r.indexes, make([]int32, count)...)
 	default:
-		runs, err := firstRuns(text[1:], int(text[0]), count)
+		runs, err := runsOf(text[1:], int(text[0]), count)
 		if err != nil {
 			return err
 		}
@@ -206,7 +206,7 @@ func decodeLevels(dst, src []byte, highest byte, entries int) ([]byte, error) {
 	if highest == 0 {
 		return nil, nil
 	}
-	src, err := firstRuns(src, bits.Len8(highest), entries)
+	src, err := runsOf(src, bits.Len8(highest), entries)
 	if err != nil {
 		return nil, err
 	}
@@ -276,7 +276,7 @@ func checkValues(width int, e format.Encoding, text []byte, count int) (_ []byte
 	case e == format.RLE:
 		runs, _, err := cutSized(text)
 		if err == nil {
-			runs, err = firstRuns(runs, 1, count)
+			runs, err = runsOf(runs, 1, count)
 		}
 		return append(binary.LittleEndian.AppendUint32(nil, uint32(len(runs))), runs...), err
 	case e == format.DeltaBinaryPacked:

@@ -48,6 +48,7 @@ type node struct {
 	labels [][]byte // `"name":` for each
 
 	column, width int // of a leaf
+	physical      format.Type
 	scalar        scalar
 
 	partition records.Partition
@@ -103,6 +104,8 @@ func (p *schemaParser) parseField(parent string, at levels) (name string, _ *nod
 	case format.Optional:
 		at.definition++
 	case format.Required:
+	default:
+		panic(failure{fmt.Errorf("the file is damaged: column %q is neither required, optional nor repeated", path)})
 	}
 	return e.Name, p.parseType(e, path, at)
 }
@@ -115,7 +118,7 @@ func (p *schemaParser) parseType(e *format.SchemaElement, path string, at levels
 		panic(failure{fmt.Errorf("the columns are nested more than %d deep", maxDepth)})
 	}
 	if e.Type.Valid && e.NumChildren.V == 0 {
-		n := &node{kind: leafNode, path: path, definition: at.definition, repetition: at.repetition, column: p.columns, width: widthOf(e)}
+		n := &node{kind: leafNode, path: path, definition: at.definition, repetition: at.repetition, column: p.columns, width: widthOf(e), physical: e.Type.V}
 		if n.width == 0 {
 			panic(failure{fmt.Errorf("the file is damaged: column %q has no type, or no width", path)})
 		}

@@ -1,0 +1,50 @@
+package importer
+
+import (
+	"path"
+	"regexp"
+
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// jobID matches the id that Spark puts into the names of all files of one job.
+var jobID = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+
+// markedFiles returns the names of the data files for which a _SUCCESS file among a folder's entries, beside or above them, vouches.
+//
+// A job that appends leaves the last job's marker in place until it succeeds. So if one job's files are all as old as the
+// marker, it vouches for no later file of another. Lateness alone shows nothing, since a copy may write the marker first.
+func markedFiles(entries, files []objstore.Entry) (names []string) {
+	markers := map[string]int64{} // by folder, when each was written
+	for _, e := range entries {
+		if path.Base(e.Name) == "_SUCCESS" {
+			markers[path.Dir(e.Name)] = e.Written
+		}
+	}
+	type job struct{ folder, id string }
+	jobs := map[job][]objstore.Entry{}
+	late := map[job]bool{}
+	for _, e := range files {
+		for folder := e.Name; folder != "."; {
+			folder = path.Dir(folder)
+			if written, marked := markers[folder]; marked {
+				j := job{folder, jobID.FindString(path.Base(e.Name))}
+				jobs[j] = append(jobs[j], e)
+				late[j] = late[j] || e.Written > written
+				break
+			}
+		}
+	}
+	spent := map[string]bool{} // the markers that an earlier job accounts for
+	for j := range jobs {
+		spent[j.folder] = spent[j.folder] || !late[j]
+	}
+	for j, files := range jobs {
+		for _, e := range files {
+			if !late[j] || !spent[j.folder] {
+				names = append(names, e.Name)
+			}
+		}
+	}
+	return names
+}
