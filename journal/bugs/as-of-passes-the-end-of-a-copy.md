@@ -5,4 +5,4 @@
 - **Cause.** The newest point of any history answered for all later times. The first root after a take-over named the copy's last point as the one before it.
 - **Fix.** A time after the newest point needs the URL that the last term names, in a history that no copy has brought. Terms now also have a digest of the profile. No time before a take-over chooses a point.
 - **Cost.** Such times need `--point`, which the refusal names. That includes the real repository under another spelling, and one whose last term is an earlier release's, until its next point.
-- **Tests.** `TestOnlyTheOwnersURLShowsThatNoLaterPointExists`, `TestAReplicaAnswersForALaterTimeOnlyBesideItsOriginal`, `TestNoChainOfCopiesGivesAWrongPoint`.
+- **Tests.** `TestOnlyTheOwnersURLShowsThatNoLaterPointExists`, `TestTheOwnerTrustsNoRepositoryThatWasPutBack`, `TestAReplicaAnswersForALaterTimeOnlyBesideItsOriginal`, `TestNoChainOfCopiesGivesAWrongPoint`.

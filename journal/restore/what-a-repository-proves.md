@@ -19,11 +19,19 @@ The options were weighed by reasoning, and only the chosen ones were built.
 
 ## What no rule can tell
 
-- **One URL with two meanings.** The same path on two machines, or a bucket's name under two environments, passes as the home. So does the home after another program has put back an old copy.
+- **One URL with two meanings.** The same path on two machines, or a bucket's name under two environments, passes as the home. So does the home after another program has put back an old copy. Only the owner can tell, and it refuses a time if it remembers adding a later point there.
 - **An owner that has not taken over yet.** Until it does, the repository is byte for byte one whose old owner still serves.
+- **A replica under another profile, while the source runs an earlier release.** Its terms have no digest of the profile, so a promotion cannot tell. To refuse would add a step to every failover from that release.
 - **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.
-- **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
+- **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. A file beside the catalog could mark disks that are copied between that start and `upgrade finish`; it was not built, since that step closes the gap. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
 
 ## The model
 
 `TestNoChainOfCopiesGivesAWrongPoint` now lets each owner have served since any earlier time, and knows every point wherever it is stored. An answer must be the last point of the cluster that served. Its copies include unmarked ones, and it also asks for the present time.
+
+It now gives each seed one outcome. Its seed 71 had once failed for no known reason. A test's URL was its store's address in memory, and after a collection a new store could get that of an emptied one. A cluster that had lost the old repository was then rightly refused, where the model knew a new URL.
+With addresses reused on purpose, seed 71 failed that way in six runs of six, and seeds 0 to 23 passed. Stores with a URL now stay alive. A simulated clock was tried too, and given up: the pooled decoders of pages cannot pass between its bubbles.
+
+## Leads that showed no bug
+
+A promotion that is cancelled after it has taken the repository over, and a failover beside a lost cluster's prune, both lose nothing. `TestAPromotionThatIsCancelledAfterItsTakeOverLosesNothing` and `TestNoPruneHoldsUpAFailover` keep that so.

@@ -29,4 +29,4 @@ Each rule below was switched off by one edit, and its test then failed.
 
 The cures were meant to delete rules. Their ten commits deleted 2,594 lines of the product and added 3,459, so it grew by 865. Only the one on owners and times shrank it, by 219.
 
-Seed 71 of `TestNoChainOfCopiesGivesAWrongPoint` was once seen to fail, and its output was not kept. It then passed 290 runs on four commits, as did seeds 0 to 999, so the cause is unknown. A seed fixes neither the clock nor the order of a copy's puts.
+Seed 71 of `TestNoChainOfCopiesGivesAWrongPoint` was once seen to fail, and its output was not kept. It then passed 290 runs on four commits, as did seeds 0 to 999, and the likely cause was [found later](../restore/what-a-repository-proves.md#the-model), in the test.

@@ -1,6 +1,8 @@
 package whole_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -211,7 +214,7 @@ func TestAFailbackThatCannotCheckItsWritesAdvisesNoDiscard(t *testing.T) {
 		other := w.NewStore("other", emulator.Config{})
 		s.Run("freeze")
 		s.Run("backup", "--to", other.URL("last"))
-		end := other.Host.Silence()
+		end := other.Silence()
 		args := append([]string{"restore", s.url}, failBack...)
 		if status, _, stderr := s.Start(args...).Wait(); status == 0 || !strings.Contains(stderr, "could not check") || strings.Contains(stderr, "--discard-writes") {
 			w.Errorf("the failback exited with %d: %s", status, stderr)
@@ -219,4 +222,80 @@ func TestAFailbackThatCannotCheckItsWritesAdvisesNoDiscard(t *testing.T) {
 		end()
 		s.Run(args...)
 	})
+}
+
+func TestTheOwnerTrustsNoRepositoryThatWasPutBack(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "old")
+		s.addPoint()
+		first, repo := s.newest, filepath.Join(w.Store.Dir, "repo")
+		replicate(w)
+		s.put("a", "key", "later")
+		s.addPoint()
+		time.Sleep(time.Second)
+		args := []string{"restore", s.url, "--replace", "--as-of", time.Now().UTC().Format(time.RFC3339Nano)}
+		s.Run(append(args, "--dry-run")...)
+		w.Must(os.RemoveAll(repo))
+		w.Must(os.Rename(filepath.Join(w.Store.Dir, "replica"), repo))
+		refused(s.Start(args...), w, "--point "+first)
+		holds(s.Cluster, "", s.now)
+	})
+}
+
+// The source's next point comes while the promotion loads its goal, and is still being loaded after the take-over.
+func TestAPromotionThatIsCancelledAfterItsTakeOverLosesNothing(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		c.Run("job", "limit", "standby", "5kB/s")
+		addTable := func(name string) {
+			s.put(name, "key", fmt.Sprint(w.Random.Perm(20_000)))
+			s.addPoint()
+		}
+		addTable("first")
+		c.Run("job", "promote", "standby", "--detach")
+		time.Sleep(3 * time.Second)
+		addTable("second")
+		c.Within(5*time.Minute, func() error {
+			if !strings.Contains(c.Run("job", "show", "standby", "--json"), `"took_over":true`) {
+				return errors.New("it has not taken the repository over")
+			}
+			return nil
+		})
+		c.Run("job", "cancel", "standby")
+		mentions(w, c.Run("job", "show", "standby"), "needs --take-over")
+		refused(c.Start("get", "a", "key"), w, "being restored")
+
+		s.put("a", "key", "after the cancel")
+		refused(s.Start("backup", "--repo", s.url), w, "has taken the repository over")
+		s.Run("freeze")
+		s.addPoint("--take-over")
+		c.Run("job", "resume", "standby")
+		c.Run("job", "limit", "standby", "1GB/s")
+		c.Run("job", "promote", "standby")
+		holds(c, "", s.now)
+		refused(s.Start("backup", "--repo", s.url), w, "has taken the repository over")
+	})
+}
+
+func TestNoPruneHoldsUpAFailover(t *testing.T) {
+	for name, attempt := range map[string]uint64{"an operator's": 0, "a standing backup's": 1} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				doomed := s.newest
+				s.put("a", "key", "later")
+				s.addPoint()
+				s.Machines().Each((*whole.Machine).Kill)
+				notice := repository.Hold{Kind: "prune", Owner: "0123456789abcdef", Attempt: attempt}
+				holdsDir := filepath.Join(w.Store.Dir, "repo", "holds")
+				w.Must(os.MkdirAll(holdsDir, 0o700))
+				w.Must(os.WriteFile(filepath.Join(holdsDir, notice.String()), []byte("points/"+doomed+".json\n"), 0o600))
+				mentions(w, said(c, "backups", "prune", s.url, "--keep-last", "5", "--dry-run"), notice.String())
+				mentions(w, c.Run("job", "promote", "standby"), "only this cluster can add points")
+				c.Run("backup", "--repo", s.url)
+				c.Run("restore", s.url, "--prefix", "back/")
+				mentions(w, c.Run("get", "back/a", "key"), "later")
+			})
+		})
+	}
 }

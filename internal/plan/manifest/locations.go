@@ -96,6 +96,12 @@ func (at Identity) OwnerCluster() string {
 	return at.state.OwnerCluster()
 }
 
+// Settles reports whether the location's choice for a time stands although the given point is known to have been added.
+// Either its roots show that choice, or its history has got that far.
+func (at Identity) Settles(added string) bool {
+	return at.state != nil && (at.Err == nil && at.final || max(at.state.Highest, at.state.Newest) >= added)
+}
+
 // IsCopy reports whether the location's history shows that its owner adds points at another URL.
 func (at Identity) IsCopy() bool { return at.state != nil && at.home == repository.NotHome }
 

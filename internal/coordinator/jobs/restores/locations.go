@@ -78,7 +78,27 @@ func (rn *Runner) locateBackup(ctx context.Context, r *api.RestoreRequest) (loca
 
 // locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
 func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (located, error) {
-	return rn.locateAmong(ctx, r, choice, rn.identify(ctx, r, choice), false)
+	added := jobs.Get(rn, func(v *health.View) string { return lastAdded(v, requestURLs(r)) }) // first, since a backup may be adding another
+	identities := rn.identify(ctx, r, choice)
+	found, err := rn.locateAmong(ctx, r, choice, identities, false)
+	if err == nil && !choice.AsOf.IsZero() && !slices.ContainsFunc(identities, func(at manifest.Identity) bool { return at.Settles(added) }) {
+		return located{}, fmt.Errorf("%w for that time: this cluster has added point %s there, which the history lacks, as if it had been put back from an old copy; "+
+			"pass --point %s for the last that is there", repository.ErrNoPoint, added, found.point)
+	}
+	return found, err
+}
+
+// lastAdded returns the last point that the cluster remembers storing at some URLs, or "".
+func lastAdded(v *health.View, urls []string) (id string) {
+	for _, job := range v.Jobs() {
+		if b := job.Backup; b != nil && slices.Contains(urls, b.Request.Url) {
+			id = max(id, b.Standing.GetNewest().GetId())
+			if job.State == pb.JobRecord_SUCCEEDED {
+				id = max(id, job.Point)
+			}
+		}
+	}
+	return id
 }
 
 func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, bookmarks ...*repository.Bookmarks) []manifest.Identity {
