@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -130,6 +131,9 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 		return nil, err
 	}
 
+	if slices.ContainsFunc(order.Fences, func(f *pb.Fence) bool { return f.Version > 0 }) {
+		r.lease.CloseStartedBaselines() // see upload.Origin
+	}
 	effect := &replication.Effect{State: change.State.Marshal()}
 	if change.Absorbed || change.Right != nil {
 		r.sizes.reshape()

@@ -9,11 +9,12 @@ import (
 )
 
 // An Origin is a replica's baseline of the tables that a job has made from a recovery point, as that point has them. With it,
-// the first point that has those tables reads only what clients have written. It starts at the first write that is no patch, so a
-// replica may have one only if it knows that no client has written the tables before. It does if:
+// the first point that has those tables reads only what clients have written. It starts at the first write that is no patch, so that
+// write must be from after the tables opened. A replica gets one in two cases:
 //
-//  1. it has just been loaded, and has applied none of its log, or
-//  2. the tables were still hidden after it began: see [Server.Unwritten].
+//  1. It has just been loaded, and has applied none of its log.
+//  2. The tables were still hidden after it began: see [Server.Unwritten]. Clients may have written them before they were hidden,
+//     and the replica may have yet to apply that. The fence that hid them follows those writes, so a fence closes one that has started.
 type Origin struct {
 	Job uint64
 	*engine.Baseline

@@ -184,8 +184,13 @@ func (l *Lease) DeferBaseline() *Baseline {
 
 // Patch is [Lease.Write] for writes that belong to what deferred baselines begin with. It closes those that have started.
 func (l *Lease) Patch(writes ...keys.Write) error {
-	l.notes.forgetIf(func(b *Baseline) bool { return b.deferred && !b.waiting })
+	l.CloseStartedBaselines()
 	return l.write(writes, l.oldValues(writes))
+}
+
+// CloseStartedBaselines closes the deferred baselines that a write has started.
+func (l *Lease) CloseStartedBaselines() {
+	l.notes.forgetIf(func(b *Baseline) bool { return b.deferred && !b.waiting })
 }
 
 // startBaselines gives the deferred baselines their views.
