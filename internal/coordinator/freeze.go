@@ -18,9 +18,11 @@ import (
 func (c *coordinator) Freeze(ctx context.Context, r *api.FreezeRequest) (*api.FreezeResponse, error) {
 	r.Token = jobs.TokenOrNew(r.Token)
 	l, err := c.confirmed(ctx)
-	if err == nil {
-		err = l.informed(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer l.follow(r)() // however many other commands are answered while it waits
+	err = l.informed(ctx)
 	if err == nil && !r.Unfreeze && !r.Now && !jobs.Get(l.host, (*health.View).Frozen) { // while clients can still write
 		err = l.explain(ctx, l.backups.CatchUp(ctx))
 	}

@@ -42,3 +42,20 @@ func TestAnOldDiskDoesNotUndoAFreeze(t *testing.T) {
 		append(c.Coordinators(), c.Machine(shard.Leader)).Each((*whole.Machine).Start)
 	})
 }
+
+func TestAFreezeOutlastsManyOtherCommandsWhileItsBackupCatchesUp(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "main")
+		s.Run("backup", "--repo", s.url, "--every", "1h", "--id", "points")
+		s.put("a", "later", "value")
+		mend := w.Network.Partition(s.Machines().Hosts(), []*whole.Host{w.Store.Host})
+		freeze, db := s.Start("freeze"), s.Client()
+		defer db.Close()
+		time.Sleep(time.Second)
+		for range 4200 {
+			_ = db.CreateTable(w.Context(), "a") // the refusal is an answer to keep
+		}
+		mend()
+		freeze.Succeeds()
+	})
+}
