@@ -161,9 +161,7 @@ func (w *Writer) sendOpen(l *lane) {
 	l.sending.Wait()
 	if l.failed != nil {
 		for _, in := range requests {
-			for _, write := range in.Writes {
-				l.failed = append(l.failed, failedWrite(in.Table, write, errNotSent))
-			}
+			l.failed = append(l.failed, allFailed(in, errNotSent)...)
 		}
 		return
 	}
@@ -171,11 +169,21 @@ func (w *Writer) sendOpen(l *lane) {
 		defer func(began time.Time) { w.client.sending.note(lanes, size, time.Since(began), w.client.timeout) }(time.Now())
 		var mu sync.Mutex
 		var tables errgroup.Group
+		var unanswered atomic.Bool // after which no other table waits as long again
 		tables.SetLimit(chunkTables)
 		for _, in := range requests {
 			tables.Go(func() error {
-				if failed := w.send(in); failed != nil {
+				var failed []FailedWrite
+				if unanswered.Load() {
+					failed = allFailed(in, errNotSent)
+				} else {
+					failed = w.send(in)
+				}
+				if failed != nil {
 					w.failure.CompareAndSwap(nil, &failed[0].Err)
+					if errors.Is(failed[0].Err, ErrUnavailable) || errors.Is(failed[0].Err, ErrOutcomeUnknown) {
+						unanswered.Store(true)
+					}
 					mu.Lock()
 					defer mu.Unlock()
 					l.failed = append(l.failed, failed...)
@@ -190,15 +198,20 @@ func (w *Writer) sendOpen(l *lane) {
 func (w *Writer) send(in *api.WriteManyRequest) (failed []FailedWrite) {
 	response, err := request(w.ctx, w.client, w.client.router.WriteMany, in)
 	if err != nil {
-		for _, write := range in.Writes {
-			failed = append(failed, failedWrite(in.Table, write, err))
-		}
+		return allFailed(in, err)
 	}
 	for _, part := range response.GetFailed() {
 		err := translate(w.ctx, part.Err())
 		for _, i := range part.Positions {
 			failed = append(failed, failedWrite(in.Table, in.Writes[i], err))
 		}
+	}
+	return failed
+}
+
+func allFailed(in *api.WriteManyRequest, err error) (failed []FailedWrite) {
+	for _, write := range in.Writes {
+		failed = append(failed, failedWrite(in.Table, write, err))
 	}
 	return failed
 }

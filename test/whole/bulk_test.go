@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -70,5 +71,25 @@ func TestBulkWritesAreCompressedAndOutlastFaults(t *testing.T) {
 			w.Errorf("%d loads left %d pairs", loads+1, read)
 		}
 		w.Within(5*time.Minute, func() error { return c.Start("verify").Err() })
+	})
+}
+
+func TestAWriterOfManyTablesGivesUpAfterOneTimeout(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, data := w.Store.Generate("seed", gen.TinyTables(200, 1))
+		c := w.NewCluster("main", 3)
+		c.Run("restore", url)
+		db := c.Client(client.WithTimeout(10 * time.Second))
+		defer db.Close()
+		c.Nodes().Each((*whole.Machine).Kill)
+		began, writer := time.Now(), db.NewWriter(w.Context())
+		for table := range data.Tables {
+			w.Must(writer.Put(data.TableName(table), []byte("k"), nil))
+		}
+		failure, _ := errors.AsType[*client.WriteError](writer.Flush())
+		if took := time.Since(began); failure == nil || len(failure.Failed) != data.Tables || took > 25*time.Second {
+			w.Errorf("after %v of simulated time, it gave %v", took, failure)
+		}
+		c.Nodes().Each((*whole.Machine).Start)
 	})
 }
