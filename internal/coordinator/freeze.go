@@ -62,12 +62,12 @@ func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ 
 			obstacle = "another command has undone this one"
 			return true
 		case frozen:
-			changing = slices.DeleteFunc(changing, func(id uint64) bool { return !catalog.Changing(l.view.Table(id)) })
+			changing = slices.DeleteFunc(changing, func(id uint64) bool { return !mayStillChange(l.view.Table(id)) })
 			if s, nodes := l.view.MayStillWrite(); s != nil {
 				obstacle = fmt.Sprintf("the cluster refuses writes, but shard %d may still take some, since %s cannot be told; "+
 					"bring those nodes back and run the command again", s.Id, units.Some(nodes))
 			} else if len(changing) > 0 {
-				obstacle = fmt.Sprintf("the cluster refuses writes, but table %q is still being created, dropped or renamed; "+
+				obstacle = fmt.Sprintf("the cluster refuses writes, but table %q is still being created, opened, dropped or renamed; "+
 					"`longshore shards` says what that waits for. Run the command again, or `longshore unfreeze`", l.view.Table(changing[0]).Name)
 			}
 		case len(l.view.Unaware()) > 0:
@@ -81,11 +81,16 @@ func (l *leader) awaitFreeze(ctx context.Context, frozen bool) (count uint64, _ 
 	return count, l.explain(ctx, err)
 }
 
-// changingTables returns the ids of the tables that are being created, dropped or renamed.
+// mayStillChange reports whether a table has a change under way that a freeze does not stop. t may be nil.
+func mayStillChange(t *pb.TableRecord) bool {
+	return catalog.Changing(t) || t.GetUnreported() && t.Standby == 0 // as a cancelled restore leaves it
+}
+
+// changingTables returns the ids of such tables.
 func (l *leader) changingTables() (ids []uint64) {
 	layout := l.host.Layout()
 	for t := range layout.TablesIn(keys.TablesSpan(0, layout.TableMark())) {
-		if catalog.Changing(t) {
+		if mayStillChange(t) {
 			ids = append(ids, t.Id)
 		}
 	}

@@ -188,6 +188,23 @@ func TestACancelKeepsAnUnreportedGroupUnavailableUntilItsReport(t *testing.T) {
 	l.checkShown("when the replicas know", job, api.TableReady, 0)
 }
 
+func TestAFreezeWaitsForTheTablesThatACancelledJobWillStillOpen(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	l.cancelJob(job)
+	l.turn()
+	if awaited := l.changingTables(); len(awaited) != len(groupTables) {
+		t.Errorf("after the cancel, a freeze waits for %v", awaited)
+	}
+	for _, s := range shards {
+		l.hearStored(s, catalog.Copies)
+	}
+	l.turn()
+	if awaited := l.changingTables(); len(awaited) > 0 {
+		t.Errorf("once they have opened, it waits for %v", awaited)
+	}
+}
+
 func TestACancelledJobCountsTheTablesThatWillStillOpen(t *testing.T) {
 	l := newTestLeader(t)
 	job, shards := l.publishGroup()
