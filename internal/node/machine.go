@@ -87,14 +87,21 @@ func (r *replica) applyBatch(batch shard.Batch) (refusal any, effect *replicatio
 		r.deleteMark()
 	}
 	r.noteWrite()
-	write := r.lease.Write
-	if batch.Patch && state.Switching(batch.Table()) { // that takes an open table away from the point that it came from
+	write, undoes := r.lease.Write, batch.Patch && state.Switching(batch.Table())
+	if undoes { // that takes an open table away from the point that it came from
 		write = r.lease.Undo
 	} else if batch.Patch {
 		write = r.lease.Patch
 	}
 	err = write(batch.Writes...) // first, or a measurement could clear its count without seeing it
-	if purged := batch.Patch && r.sizes.purged(r.lease.TakeFreed()); r.sizes.wrote(batch.Size()) || purged {
+	var changed int64
+	if batch.Patch {
+		changed = r.lease.TakeFreed()
+	}
+	if undoes { // the job must know the large shards too before it ends
+		changed += int64(batch.Size())
+	}
+	if purged := batch.Patch && r.sizes.purged(changed); r.sizes.wrote(batch.Size()) || purged {
 		r.n.work.kick(r.shard)
 	}
 	return nil, effect, err

@@ -53,7 +53,7 @@ type sizes struct {
 	written       int64     // bytes written since the last measurement began
 	since         time.Time // when the first of them was
 	quarter       int64     // the value of written that brings the measurement forward
-	freed         int64     // bytes that patches have deleted since they last counted as a drop
+	freed         int64     // bytes that purged has noted since they last counted as a drop
 	running       map[chan struct{}]bool
 }
 
@@ -77,7 +77,7 @@ func (s *sizes) drop() {
 	s.reshaped = true
 }
 
-// purged notes what a patch has deleted, and reports whether that now counts as a drop. A promotion may follow at once, and must know the small shards.
+// purged notes what a patch has deleted, or a rollback has written, and reports whether that now counts as a drop. A promotion may follow at once, and must know the small shards.
 func (s *sizes) purged(bytes int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -151,3 +151,17 @@ func TestDropsOfOtherTablesDoNotHoldARollbackUp(t *testing.T) {
 		}
 	})
 }
+
+func TestARollbackThatFillsAShardEndsWithItSplit(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		empty, _ := w.Store.Generate("empty", gen.Config{Tables: 1, Files: 1, Bytes: 10 << 10, Seed: w.Seed})
+		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 4, Bytes: 16 << 20, Seed: w.Seed})
+		c.Run("restore", empty, "--shard-size", "2MiB")
+		c.Run("restore", url, "--replace", "--id", "back")
+		if count, job := len(listShards(c)), jobNamed(c, "back"); count < 4 || job.InPlace.GetTables() != 1 {
+			w.Errorf("there are %d shards after the job %v", count, job)
+		}
+		c.Holds(data, "")
+	})
+}
