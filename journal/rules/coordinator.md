@@ -7,6 +7,10 @@ Each rule is followed by the bugs that taught it.
   - [A job counted a table whose shard was lost between its publishing and its report](../bugs/lost-shard-counts-as-restored.md)
   - [A restore succeeded on a cluster that was neither compact nor balanced](../bugs/success-past-the-bounds.md)
   - [A restore succeeded on what was planned, and not on what was so](../bugs/success-judged-by-the-plan.md)
+- **Changing a table in place is no exception to a restore's promises.** What is known to be equal saves a download, and never the reading.
+  - [A rollback succeeded, and its table could not be read](../bugs/rollback-succeeds-over-rot.md)
+  - [A promotion succeeded, in silence, while a third copy lacked its point](../bugs/promotion-hides-a-stale-copy.md)
+  - [A rollback in place succeeded with 18 empty shards of 20](../bugs/rollback-ends-past-the-bounds.md)
 - **A listing is complete, or an error.** Callers overlook a flag that says "incomplete".
   - [The tables of a new restore were left out with no word](../bugs/unlisted-tables.md)
 - **A refusal is final, and a retry acts once.** Record the answer under the request's token, and bind the request to its target's identity.
