@@ -111,7 +111,7 @@ func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, e
 		r.Key.Apply(name, 0, data)
 		return data, err
 	}
-	data, err := readObject(ctx, r.Source, name, 0, MaxBundleSize)
+	data, err := readBundle(ctx, r.Source, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, damaged(name, errors.New("it is missing"))
 	} else if err != nil {
@@ -119,7 +119,7 @@ func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, e
 	}
 	r.Key.Apply(name, 0, data)
 	for _, e := range extents {
-		if !e.Fits(int64(len(data))) || len(data) > MaxBundleSize {
+		if !e.Fits(int64(len(data))) {
 			return nil, damaged(name, errors.New("it has the wrong size"))
 		}
 		if part := data[e.Offset:][:e.Size]; sha256.Sum256(part) != e.SHA256 { // perhaps only on its way here

@@ -113,6 +113,30 @@ func readObject(ctx context.Context, src Source, name string, expected, limit in
 	return buffer.Bytes(), err
 }
 
+// readBundle returns a whole bundle, or no bytes if it is too long. It finds that out before it has read much.
+func readBundle(ctx context.Context, src Source, name string) ([]byte, error) {
+	const firstLook = 16 << 20
+	body, err := src.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	first, err := io.ReadAll(io.LimitReader(body, firstLook))
+	if err != nil || len(first) < firstLook {
+		return first, err
+	}
+	if ranged, ok := src.(RangeSource); ok { // a sound bundle has no such byte, which is an error
+		if past, _ := readObject(ctx, extentSource{ranged, Extent{Offset: MaxBundleSize, Size: 1}}, name, 1, 1); len(past) > 0 {
+			return nil, nil
+		}
+	}
+	data, err := io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(first), body), MaxBundleSize+1))
+	if len(data) > MaxBundleSize {
+		return nil, nil
+	}
+	return data, err
+}
+
 // extentSource serves one extent as if it were a whole object.
 type extentSource struct {
 	src    Source

@@ -14,6 +14,8 @@ import (
 // surviving lists the folders whose code the coordinator goes on using after a panic: its calls, its jobs, and what those read with.
 var surviving = []string{
 	"internal/coordinator", "internal/coordinator/jobs", "internal/coordinator/jobs/backups", "internal/coordinator/jobs/parts", "internal/coordinator/jobs/restores",
+	"internal/coordinator/backupjob", "internal/coordinator/balance", "internal/coordinator/catalog", "internal/coordinator/decide",
+	"internal/coordinator/health", "internal/coordinator/problems", "internal/coordinator/restore", "internal/coordinator/schedule",
 	"internal/plan", "internal/plan/manifest", "internal/plan/probe", "internal/storage/diff", "internal/storage/finalize",
 	"internal/storage/increment", "internal/storage/repository", "internal/storage/revoked", "backup",
 }

@@ -56,3 +56,8 @@ Each rule is followed by the bugs that taught it.
   - [After a large restore, the leader froze for 6 s in every 11](../scale/work-follows-change.md)
 - **A call can outlive its leadership.** Check again under the lock before using the leader's view.
   - [A coordinator crashed when a node joined just as its leadership ended](../bugs/former-leader-starts-a-session.md)
+- **What kills one leader kills the next.** Bound and check input where it is decoded, and let a panic end only its call or pause its job. So defer every unlock, and start goroutines through `base/parallel`.
+  - [Why each kind of panic ends what it does](../cluster/surviving-panics.md)
+  - [A misspelt node name crashed each leader](../bugs/unknown-node-crashes-the-leaders.md)
+  - [One odd history entry crashed each leader, again after every restart](../bugs/odd-history-crashes-the-leaders.md)
+  - [Large objects, and small ones that unpack, took gigabytes](../bugs/objects-exhaust-memory.md)

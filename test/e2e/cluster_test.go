@@ -163,7 +163,7 @@ func (o *operator) kill(names ...string) {
 	}
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(?s:.*)`)
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*"msg":"recovered from a panic)(?s:.*)`)
 
 // stopCluster kills the cluster, if there is one, and fails the test if any process ever crashed.
 func (o *operator) stopCluster() {

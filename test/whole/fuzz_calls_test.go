@@ -6,8 +6,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -42,8 +44,12 @@ func fuzz(t *testing.T, seeds uint64, scenario func(*whole.World), more ...uint6
 			heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 			for range time.Tick(10 * time.Millisecond) {
 				if metrics.Read(heap); heap[0].Value.Uint64() > memoryCap {
-					debug.SetTraceback("all")
-					panic(fmt.Sprintf("the simulation uses %d MiB", heap[0].Value.Uint64()>>20))
+					runtime.GC() // which brings the profile up to date
+					profile, err := os.CreateTemp("", "longshore-heap-")
+					if err == nil {
+						err = pprof.WriteHeapProfile(profile)
+					}
+					panic(fmt.Sprintf("the simulation uses %d MiB; see `go tool pprof %s` (error: %v)", heap[0].Value.Uint64()>>20, profile.Name(), err))
 				}
 			}
 		}()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/chaos/damage"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/test/whole"
@@ -63,6 +64,7 @@ func newTrappedCluster(w *whole.World) (*whole.Cluster, *trap) {
 	c.Machines().Each((*whole.Machine).Start)
 	c.Run("nodes", "--wait", "3")
 	c.Run("bootstrap")
+	c.Coordinators().Each(func(m *whole.Machine) { m.Excuse(damage.PlantedPanic) })
 	c.Run("table", "create", "live")
 	c.Run("put", "live", "key", "value")
 	return c, t

@@ -174,10 +174,7 @@ func receiptName(number int) string { return fmt.Sprintf("%s/%d", receiptFolder,
 
 // sendReceipt returns the receipt that stands: r, or that of another attempt.
 func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error) {
-	packed, err := r.pack(gzip.DefaultCompression)
-	if err != nil { // long keys may shrink more than a reader allows
-		packed, err = r.pack(gzip.HuffmanOnly)
-	}
+	packed, err := r.pack()
 	if err != nil {
 		return nil, fmt.Errorf("part %d has too many files for its receipt; use more parts: %w", r.Number, err)
 	}
@@ -201,7 +198,14 @@ func (a *attempt) sendReceipt(ctx context.Context, r *receipt) (*receipt, error)
 const maxReceiptBytes, receiptRatio, receiptSlack, leastEntryBytes = 128 << 20, 64, 32 << 20, 64
 
 // pack fails unless a reader would take the result.
-func (r *receipt) pack(level int) ([]byte, error) {
+func (r *receipt) pack() ([]byte, error) {
+	if packed, err := r.packAt(gzip.DefaultCompression); err == nil {
+		return packed, nil
+	}
+	return r.packAt(gzip.HuffmanOnly) // long keys may shrink more than a reader allows
+}
+
+func (r *receipt) packAt(level int) ([]byte, error) {
 	var packed bytes.Buffer
 	zip, err := gzip.NewWriterLevel(&packed, level)
 	if err == nil {

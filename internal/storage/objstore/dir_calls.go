@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // maxAbandoned bounds the calls on one mount that still run although their callers have left. Each holds a thread.
@@ -29,20 +31,23 @@ func detach[T any](ctx context.Context, d dirStore, call func() (T, error), disc
 	var (
 		result T
 		err    error
+		caught *parallel.Panic // a put calls its caller's check
 	)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		result, err = call()
+		caught = parallel.Catch(func() { result, err = call() })
 	}()
 	left := d.await(ctx, done, abandoned)
-	if left == nil {
+	if left == nil && caught != nil {
+		panic(caught)
+	} else if left == nil {
 		return result, err
 	}
 	abandoned.Add(1)
 	go func() {
 		defer abandoned.Add(-1)
-		if <-done; err == nil && discard != nil {
+		if <-done; caught == nil && err == nil && discard != nil {
 			discard(result)
 		}
 	}()

@@ -21,15 +21,17 @@ type Cause int
 const (
 	LostDisk    Cause = iota // an empty or an old one
 	DamagedFile              // with a wrong byte, or missing
+	PlantedPanic
 )
 
-// symptoms are what a process logs when it gives up on something that it stored.
+// symptoms are what a process logs when it gives up on something that it stored, or survives a bug.
 var symptoms = [...]struct {
 	line   *regexp.Regexp
 	causes []Cause
 }{
 	{regexp.MustCompile(`"msg":"(stored data|the disk|the log database) is damaged.*`), []Cause{DamagedFile}},
 	{regexp.MustCompile(`"msg":"the replica (is broken|cannot start).*`), []Cause{DamagedFile, LostDisk}},
+	{regexp.MustCompile(`"msg":"recovered from a panic.*`), []Cause{PlantedPanic}},
 }
 
 // harmless matches replicas that are given up by design: one whose node restarted before it had
