@@ -5,5 +5,5 @@
 - **Cause.** The first location without the mark of `backups copy`, or else any, counted as the repository.
 - **Fix.** A promotion takes over [the home](../restore/what-a-repository-proves.md). If no location is that, it is refused, even at a frozen point, since that mark outlives a move that was called off. `--from-copy` applies the copy's newest point, takes the copy over and opens. The standby says so when it starts, and in `status`.
 - **Found with it.** A promotion opened a frozen point that was partial. It now waits for a whole one. After a failover, a partial point still opens, and the summary names what it lacks.
-- **Cost.** A standby that spells the URL differently from its source needs the flag too. The flag lives in the leader's memory, so that it needs no new cluster version: if the leader changes before the take-over, the job pauses and names the command to repeat.
-- **Tests.** `TestAPromotionFromACopyNeedsAnOperatorsWord`, `TestAPromotionTakesOverTheOriginalAndNotItsReplica`, `TestAMoveOpensNoPointThatLacksATable`.
+- **Cost.** A standby that spells the URL differently from its source needs the flag too. The catalog records it from cluster version 7. Before that it lives in the leader's memory, and after a change of leader the job pauses and names the command to repeat.
+- **Tests.** `TestAPromotionFromACopyNeedsAnOperatorsWord`, `TestAPromotionFromACopyOutlastsItsLeader`, `TestAPromotionTakesOverTheOriginalAndNotItsReplica`, `TestAMoveOpensNoPointThatLacksATable`.

@@ -89,6 +89,19 @@ func TestAPromotionFromACopyNeedsAnOperatorsWord(t *testing.T) {
 	}
 }
 
+func TestAPromotionFromACopyOutlastsItsLeader(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := newSource(w, "old"), w.NewCluster("new", 3)
+		s.addPoint()
+		c.Run("restore", replicate(w), "--follow", "--id", "standby")
+		end := w.Store.Silence()
+		c.Run("job", "promote", "standby", "--from-copy", "--detach")
+		c.Leader().Kill()
+		end()
+		awaitJob(c, func(job shownJob) bool { return job.State == "succeeded" })
+	})
+}
+
 func TestAPromotionTakesOverTheOriginalAndNotItsReplica(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := newSource(w, "old"), w.NewCluster("new", 3)

@@ -159,7 +159,8 @@ func (m *move) promote(faults []EventKind, check func(*api.Job) error) error {
 	profiles := standby.profile(nodes)
 	err = m.timed("promotion", func() error {
 		job, err := standby.follow(ctx, func(ctx context.Context) (*api.Job, error) {
-			job, err := standby.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: m.standbyID(), Action: api.ControlJobRequest_ACTION_PROMOTE, Token: rand.Uint64()})
+			// Each cluster reaches the store at an endpoint of its own.
+			job, err := standby.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: m.standbyID(), Action: api.ControlJobRequest_ACTION_PROMOTE, FromCopy: true, Token: rand.Uint64()})
 			if err == nil && slices.Contains(faults, KillLeader) {
 				err = standby.kill(leader(nodes).GetName())
 			}

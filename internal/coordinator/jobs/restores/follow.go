@@ -262,7 +262,8 @@ func lacksSelected(job *pb.JobRecord) bool {
 func (f *follower) mayUseCopy() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.job.Following.Stage == pb.Following_CATCHING_UP && f.fromCopy[f.job.Number] == f.job.Following.Promotions
+	state := f.job.Following
+	return state.Stage == pb.Following_CATCHING_UP && (state.FromCopy || f.fromCopy[f.job.Number] == state.Promotions)
 }
 
 // takeOver does not wait long for the store. The tables must open all the same, and the cluster's next backup tries again.

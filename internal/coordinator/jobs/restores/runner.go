@@ -45,7 +45,8 @@ type Runner struct {
 	mu        sync.Mutex
 	runs      map[uint64]*run      // by job
 	followers map[uint64]*follower // by job
-	// fromCopy has, by standby, the number of its promotion that an operator has allowed from a copy. A new leader must be told again.
+	// fromCopy has, by standby, the number of its promotion that an operator has allowed from a copy,
+	// before [fromCopyVersion]. A new leader must be told again.
 	fromCopy map[uint64]uint64
 }
 

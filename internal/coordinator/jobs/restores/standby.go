@@ -17,6 +17,9 @@ import (
 
 // This file has what operators do with a standby. The catalog's standbys.go says what a standby is.
 
+// fromCopyVersion is the first cluster version whose catalog records that a promotion may use a copy.
+const fromCopyVersion = 7
+
 // checkFollowable refuses a backup that no standby can apply.
 func checkFollowable(found located) error {
 	if found.point == "" {
@@ -118,6 +121,7 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
 	}
 	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard}
+	control.FromCopy = r.FromCopy && rn.Versions.InUse() >= fromCopyVersion
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
 		var err error
 		_, was := rn.Snapshot(job)
@@ -134,7 +138,7 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 			return nil, err
 		}
 		if promote {
-			rn.allowCopy(was, r.FromCopy)
+			rn.allowCopy(was, r.FromCopy && !control.FromCopy)
 		}
 		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
 	})

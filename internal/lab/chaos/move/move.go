@@ -379,6 +379,7 @@ func (m *Move) promote(ctx context.Context, now, calm bool) error {
 	}
 	look()
 	r := &api.ControlJobRequest{Id: standbyID, Action: api.ControlJobRequest_ACTION_PROMOTE, Now: now, Token: rand.Uint64()}
+	r.FromCopy = m.new.Store != m.old.Store // each may have its own view of the store
 	m.Record.Addf(history.Note, "promote, now %v", now)
 	if err := workload.RetryCommand(step, &r.Token, func() error { _, err := m.new.admin.ControlJob(step, r); return err }); err != nil {
 		return fmt.Errorf("promote: %w", err)
