@@ -46,6 +46,17 @@ func TestAGatewaysPageIsPassingTrouble(t *testing.T) {
 	}
 }
 
+func TestAGatewaysEmptyAnswerToAWriteIsPassingTrouble(t *testing.T) {
+	objstoretest.SetEnv(t)
+	s := open(t, "s3://b?endpoint="+serve(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	body := strings.NewReader("x")
+	for i, err := range []error{s.Put(t.Context(), "x", body), s.PutNew(t.Context(), "x", body)} {
+		if err == nil || objstore.Lasting(err) {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}
+
 func TestAListingWithoutTokensGoesOnFromItsLastKey(t *testing.T) {
 	objstoretest.SetEnv(t)
 	keys := []string{"data/a", "data/b", "data/c"}

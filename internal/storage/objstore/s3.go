@@ -186,7 +186,7 @@ func (s *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, mode
 		request.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(sum))
 	}
 	reply, err := s.client.PutObject(ctx, request, knownPayloadHash(ctx)...)
-	if err == nil && hasBody(reply.ResultMetadata) {
+	if err == nil && (hasBody(reply.ResultMetadata) || !acknowledges(reply.ResultMetadata)) {
 		err = errForeignAnswer
 	}
 	return sdkRefusal(err)
@@ -217,6 +217,12 @@ func knownPayloadHash(ctx context.Context) []func(*s3.Options) {
 func hasBody(reply middleware.Metadata) bool {
 	resp := awsmiddleware.GetRawResponse(reply).(*smithyhttp.Response)
 	return resp.ContentLength > 0 || resp.ContentLength < 0 && resp.Header.Get("Etag") == ""
+}
+
+// acknowledges reports whether the answer to a write has a header that only a store would send. A gateway may drop one of them.
+func acknowledges(reply middleware.Metadata) bool {
+	header := awsmiddleware.GetRawResponse(reply).(*smithyhttp.Response).Header
+	return header.Get("Etag") != "" || header.Get("X-Amz-Request-Id") != ""
 }
 
 func (s *s3Bucket) delete(ctx context.Context, key string) error {

@@ -18,6 +18,7 @@ import (
 func s3Requests(t *testing.T, options string) (requests []*http.Request) {
 	seen := make(chan *http.Request, 4)
 	endpoint := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"x"`)
 		if seen <- r.Clone(t.Context()); r.URL.Query().Has("list-type") {
 			_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		}

@@ -35,7 +35,8 @@ func serve(t *testing.T, handler http.HandlerFunc) (endpoint string) {
 func TestUploadsOverTLSAreNotFramed(t *testing.T) {
 	objstoretest.SetEnv(t)
 	data := randomBytes(100_000)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"x"`)
 		if got, err := io.ReadAll(r.Body); err != nil || !bytes.Equal(got, data) {
 			t.Errorf("a store that keeps the body as it comes has %d bytes of %d: %v", len(got), len(data), err)
 		}
@@ -54,7 +55,8 @@ func TestUploadsOverTLSAreNotFramed(t *testing.T) {
 func TestChecksumsCanBeTurnedOff(t *testing.T) {
 	objstoretest.SetEnv(t)
 	t.Setenv("AWS_REQUEST_CHECKSUM_CALCULATION", "when_required")
-	put(t, open(t, "s3://b?endpoint="+serve(t, func(_ http.ResponseWriter, r *http.Request) {
+	put(t, open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"x"`)
 		if got := r.Header.Get("X-Amz-Checksum-Crc32"); got != "" {
 			t.Errorf("got the checksum %q", got)
 		}
@@ -64,7 +66,8 @@ func TestChecksumsCanBeTurnedOff(t *testing.T) {
 func TestReadsAreSignedAsWritesAre(t *testing.T) {
 	objstoretest.SetEnv(t)
 	scopes := make(chan string, 16)
-	endpoint := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+	endpoint := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"x"`)
 		credential, _, _ := strings.Cut(r.Header.Get("Authorization"), ",")
 		scopes <- strings.SplitN(credential, "/", 3)[2]
 	})
@@ -138,7 +141,8 @@ func TestAWriteOfUnknownOutcomeIsNotCalledTaken(t *testing.T) {
 
 func TestAKnownSHA256IsSentAsItIs(t *testing.T) {
 	objstoretest.SetEnv(t)
-	s := open(t, "s3://b?endpoint="+serve(t, func(_ http.ResponseWriter, r *http.Request) {
+	s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"x"`)
 		if got := r.Header.Get("X-Amz-Content-Sha256"); got != strings.Repeat("61", 32) {
 			t.Errorf("got the payload hash %q", got)
 		}

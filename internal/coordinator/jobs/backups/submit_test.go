@@ -25,6 +25,7 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 	} {
 		var writes atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Etag", `"x"`)
 			switch {
 			case r.URL.Query().Has("list-type"):
 				_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
