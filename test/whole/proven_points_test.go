@@ -348,9 +348,11 @@ func TestARestoreTakesItsHoldAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.Must(os.RemoveAll(filepath.Join(s.dir, "holds")))
 		time.Sleep(15 * time.Second)
+		held := s.job().Point
 		s.Run("job", "cancel", "standing")
 		s.Run("backup", "--repo", s.url, "--full")
 		s.Run("backups", "prune", s.url, "--keep-last", "1")
+		s.Run("inspect", s.url, "--point", held, "--check")
 		next.Run("job", "limit", "slow", "0")
 		next.Run("job", "wait", "slow")
 		next.Holds(s.data, "")
@@ -372,5 +374,26 @@ func TestALostClustersPruneHoldsUpNoFailover(t *testing.T) {
 		next.Run("status")
 		next.Run("backups", "copy", s.url, w.Store.URL("offsite"))
 		refused(next.Start("inspect", s.url, "--point", first), w.T, first)
+	})
+}
+
+// The store is slow to take the command's probe, and the last free place for a backup is taken meanwhile.
+func TestATakeOverThatIsRefusedTakesNothing(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		owner, other := newSource(w, "owner"), newSource(w, "other")
+		owner.addPoint()
+		w.Store.SetFaults(emulator.Faults{Match: "repo/data/", SlowDown: true})
+		takeOver := other.Start("backup", "--repo", owner.url, "--take-over")
+		time.Sleep(100 * time.Millisecond)
+		var others []*whole.Command
+		for i := range 4 {
+			others = append(others, other.Start("backup", "--repo", w.Store.URL(fmt.Sprint(i)), "--every", "24h", "--detach"))
+		}
+		for _, command := range others {
+			command.Succeeds()
+		}
+		w.Store.SetFaults(emulator.Faults{})
+		refused(takeOver, w.T, "the limit")
+		owner.Run("backup", "--repo", owner.url)
 	})
 }

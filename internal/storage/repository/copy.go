@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -341,25 +342,43 @@ func (c *copier) copyPoint(ctx context.Context, b *backup.Backup) error {
 	if err := c.mend(ctx, b, b.Data(), c.options.SkipExisting && same); err != nil || same {
 		return err
 	} else if present {
-		return c.checkRoot(ctx, b)
+		return c.mendRoot(ctx, b)
 	}
-	return c.commitPoint(ctx, b)
+	return c.commitPoint(ctx, b, c.to)
 }
 
-// checkRoot fails if the destination's root of a point differs from the source's. One wrong answer is not damage, so it reads that again.
-func (c *copier) checkRoot(ctx context.Context, b *backup.Backup) error {
-	digest, err := backup.ReadDigest(ctx, At(c.to, b.Point.ID))
-	if errors.Is(err, backup.ErrInvalid) || err == nil && !bytes.Equal(digest, b.Digest[:]) {
-		return fmt.Errorf("%w: at the destination, %s differs from the source's; delete it there, and repeat the copy", backup.ErrInvalid, rootName(b.Point.ID))
-	} else if absent(err) { // a prune had already chosen it
-		return c.commitPoint(ctx, b)
+// mendRoot replaces the destination's root of a point if that is damaged. One wrong answer is not damage, so it reads that again.
+// It fails if both roots are valid and differ, since nothing shows which has been altered.
+func (c *copier) mendRoot(ctx context.Context, b *backup.Backup) error {
+	theirs, err := Open(ctx, c.to, c.key, b.Point.ID)
+	if err == nil && theirs.Digest == b.Digest {
+		return nil
+	} else if err == nil {
+		err = eachInUse(ctx, theirs, func(backup.Extent) {})
 	}
-	return err
+	switch {
+	case errors.Is(err, ErrNoPoint): // a prune had already chosen it
+		return c.commitPoint(ctx, b, c.to)
+	case isDamage(err):
+		if err = c.commitPoint(ctx, b, overwriting{c.to}); !errors.Is(err, objstore.ErrDenied) {
+			return err
+		}
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("%w: at the destination, %s differs from the source's; delete it there, and repeat the copy", backup.ErrInvalid, rootName(b.Point.ID))
+}
+
+// overwriting is a store in which a new object replaces an old one.
+type overwriting struct{ Store }
+
+func (s overwriting) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	return s.Put(ctx, name, body)
 }
 
 // commitPoint stores the root of a point whose objects are all there. A second hold, which no other copy releases
 // before that root is stored, covers them from the check of the copy's own hold on.
-func (c *copier) commitPoint(ctx context.Context, b *backup.Backup) error {
+func (c *copier) commitPoint(ctx context.Context, b *backup.Backup, roots Store) error {
 	h := Hold{Kind: commitHold, Owner: backup.NewID(), Point: b.Point.ID}
 	err := c.to.Put(ctx, h.object(), bytes.NewReader(b.Root()))
 	if err == nil {
@@ -370,7 +389,7 @@ func (c *copier) commitPoint(ctx context.Context, b *backup.Backup) error {
 	}
 	if err == nil {
 		for range rootTries {
-			if err = c.copyRoot(ctx, b, At(c.to, b.Point.ID)); !absent(err) {
+			if err = c.copyRoot(ctx, b, At(roots, b.Point.ID)); !absent(err) {
 				break
 			}
 		}

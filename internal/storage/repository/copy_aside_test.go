@@ -39,3 +39,18 @@ func TestACopyOntoItselfIsRefused(t *testing.T) {
 	}
 	checkTidy(t, s, nil)
 }
+
+func TestACopyMendsADamagedRoot(t *testing.T) {
+	ctx, from := t.Context(), newStore()
+	id := must(addTable(ctx, from, "orders"))
+	whole, name := copyOf(t, from), "points/"+id+".json"
+	for i := 0; i < len(whole.memory.Objects()[name]); i += 7 {
+		to := clone(ctx, whole)
+		if to.memory.Objects()[name][i] ^= 1; restorable(ctx, to, id) {
+			continue
+		}
+		if _, err := repository.Copy(ctx, from, to, nil); err != nil || !restorable(ctx, to, id) {
+			t.Errorf("with damage at byte %d of the root, the copy gave %v", i, err)
+		}
+	}
+}

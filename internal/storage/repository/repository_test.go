@@ -150,19 +150,16 @@ func TestADamagedTimeExpiresNoPoint(t *testing.T) {
 	}
 }
 
-func TestACopyNamesADamagedRootInTheDestination(t *testing.T) {
+func TestACopyNamesAnotherValidRootInTheDestination(t *testing.T) {
 	from, ids := filled(t, nil, 2)
-	name := "points/" + ids[0] + ".json"
-	for _, damaged := range [][]byte{nil, append(bytes.Clone(from.memory.Objects()[name]), ' ')} {
-		to := newStore()
-		must(0, to.Put(t.Context(), name, bytes.NewReader(damaged)))
-		if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrInvalid) || !strings.Contains(err.Error(), name) {
-			t.Errorf("beside a root of %d bytes, the copy gave %v", len(damaged), err)
-		}
-		to.memory.Remove(name)
-		if again := must(repository.Copy(t.Context(), from, to, nil)); again.Backups != 1 || len(versions(t, to, nil)) != 2 {
-			t.Errorf("the second copy stored %+v", again)
-		}
+	name, to := "points/"+ids[0]+".json", newStore()
+	must(0, to.Put(t.Context(), name, bytes.NewReader(append(bytes.Clone(from.memory.Objects()[name]), ' '))))
+	if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrInvalid) || !strings.Contains(err.Error(), name) {
+		t.Errorf("the copy gave %v", err)
+	}
+	must(0, to.Put(t.Context(), name, bytes.NewReader(nil))) // which is mended
+	if again := must(repository.Copy(t.Context(), from, to, nil)); again.Backups != 1 || len(versions(t, to, nil)) != 2 {
+		t.Errorf("the second copy stored %+v", again)
 	}
 }
 

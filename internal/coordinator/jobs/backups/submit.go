@@ -94,6 +94,9 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		} else if !r.TakeOver {
 			return rn.usePromotion(ctx, store, r.Url, key)
 		}
+		if _, err := rn.findBackup(r); err != nil { // another may have begun while the store was tried
+			return err
+		}
 		return rn.takeOver(ctx, store, r, key)
 	})
 	if err != nil {
@@ -114,6 +117,9 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		opened, err = rn.findBackup(r)
 		return err
 	})
+	if err != nil && r.TakeOver {
+		err = fmt.Errorf("the repository has been taken over, but: %w", err)
+	}
 	return opened, err
 }
 
