@@ -162,7 +162,7 @@ func TestAReplacedClusterAddsNoMorePoints(t *testing.T) {
 		old.fail("backup", "--repo", old.repo.url).says("taken the repository over", "--take-over")
 		copied, stale, fresh := filepath.Join(old.work, "copy"), filepath.Join(old.work, "stale"), filepath.Join(old.work, "fresh")
 		old.run("backups", "copy", old.repo.url, copied)
-		old.fail("backup", "--repo", copied).says("a copy has no owner")
+		old.fail("backup", "--repo", copied).says("has taken the repository over")
 		successor.fail("backup", "--repo", copied).says("a copy has no owner")
 		old.run("backup", "--repo", stale)
 		successor.run("backup", "--repo", fresh)
