@@ -58,6 +58,20 @@ func TestWhateverAReplacementReportsOverRotIsWhole(t *testing.T) {
 	}
 }
 
+// Small tables share shards, so one table's rot can stop the shard of another that has already been compared.
+func TestARollbackOfManyTablesOverRotInSomeShardsIsWhole(t *testing.T) {
+	whole.RunSeeds(t, 3, func(w *whole.World) {
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 12, TenantTables: 2, Files: 24, Bytes: 8 << 20, Seed: w.Seed})
+		c.Run("restore", url, "--ready-copies", "3", "--shard-size", "2MiB")
+		c.Run("put", data.TableName(w.Random.IntN(12)), "\x7f", "damage")
+		rotCopies(c, 3-int(w.Seed%3)/2)
+		c.Run("restore", url, "--replace", "--id", "back", "--group-by", gen.TenantSeparator, "--wait", "tables")
+		holdsOnDisk(c, data, "")
+		c.Run("job", "wait", "back")
+	})
+}
+
 func TestARollbackFindsRotUnderPairsThatItComparesFromTheCache(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 3)
