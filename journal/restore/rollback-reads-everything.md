@@ -27,4 +27,4 @@ One run of each, by the sixth release's lab with `--program`, on thin disks of 5
 - The clustered row pays the whole price, since it used to skip 99% of the table twice. Its goal of a twentieth of a reload's time can no longer be met: one copy is a third.
 - Thin files bypass the system's cache, so there the second pass over what differs reads the disk again. A real disk should be spared that, which has not been measured.
 - The last check takes 2.4 times a reload's floor where every shard has changed, in both releases. It too passes twice over such files, and reads only one shard for each node at a time. That is the place to gain time.
-- The tenant row counts all that the disks write during the job, the other tenants' writes too. Its patch was the same 12.6 MB. Whether the longer job explains all of the rise has not been checked.
+- The tenant row counts all that the disks write during the job, the other tenants' writes too. A second run of this release wrote 0.07, opened after 21 s and succeeded after 60 s, with the same patch of 12.6 MB. So that share is mostly chance.
