@@ -8,4 +8,4 @@
   The summary also gives the age of the oldest reading, since a promotion reads nothing again and can succeed over later rot. That is the start of the rolling read-back's last whole pass, or else of the job.
 - **Rejected.** The leaders' reports of lagging members cost nothing, but name one only after seconds, so a node that stopped just before the last patch would pass.
 - **Cost.** One commit in each shard before `job promote` returns, while the tables serve. Four fields of the catalog, from cluster version 7 on; until then the summary names no node.
-- **Tests.** `TestAPromotionNamesTheCopyThatLacksItsPoint`, `TestAPromotionThatNamesNoNodeHasItsPointOnAllThree`, `TestAPromotionNamesTheCopiesThatHaveYetToLoad`, `TestAPromotionGivesTheAgeOfItsOldestReading`.
+- **Tests.** `TestAPromotionNamesTheCopyThatLacksItsPoint`, `TestACopyThatIsCatchingUpHasAPromotionsPointOrIsNamed`, `TestAPromotionNamesTheCopiesThatHaveYetToLoad`, `TestAPromotionGivesTheAgeOfItsOldestReading`.

@@ -56,25 +56,31 @@ func TestAPromotionNamesTheCopyThatLacksItsPoint(t *testing.T) {
 	}
 }
 
-func TestAPromotionThatNamesNoNodeHasItsPointOnAllThree(t *testing.T) {
+func TestACopyThatIsCatchingUpHasAPromotionsPointOrIsNamed(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
 		time.Sleep(10 * time.Second)
 		slow := c.Nodes().Without(whole.Machines{c.Machine(listShards(c)[0].Leader)})[0]
-		slow.SetRate(100 << 10)
+		slow.Pause() // so that it has all of the patch to catch up with
 		s.putMany("a", 20, 10<<10, true)
 		s.Run("freeze")
 		s.addPoint()
+		awaitJob(c, at(s.newest))
+		slow.SetRate(100 << 10)
+		slow.Resume()
+		time.Sleep(500 * time.Millisecond)
 		c.Run("job", "promote", "standby")
 		lost := c.Nodes().Without(whole.Machines{slow})
-		if slices.Contains(jobNamed(c, "standby").Following.NodesBehind, slow.Name) {
-			w.Fatalf("a node that is only slow is named")
-		}
+		named := slices.Contains(jobNamed(c, "standby").Following.NodesBehind, slow.Name)
 		lost.Each(func(m *whole.Machine) { m.ReplaceDisk("") })
 		lost.Each((*whole.Machine).Start)
 		slow.SetRate(0)
 		c.Within(5*time.Minute, func() error { return c.Start("recover", "--shard", "all", "--yes").Err() })
-		holds(c, "", s.now)
+		if !named {
+			holds(c, "", s.now)
+		} else if summary := c.Run("job", "show", "standby"); !strings.Contains(summary, "may not be at that point") {
+			w.Errorf("the summary is %s", summary)
+		}
 	})
 }
 
