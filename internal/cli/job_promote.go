@@ -119,15 +119,15 @@ func summarizePromotion(f *facts, job *api.Job) {
 			span(job.Seconds-float64(since-job.StartedUnixMs)/1000))
 	}
 	if following.Frozen {
-		f.add("Source", "frozen at that point, which has every write that it had acknowledged only if `As of` is later than the time that its last `freeze` printed")
+		f.add("Source", "frozen at that point, which has every write that it had acknowledged to these tables, unless it has been unfrozen since")
 	} else {
 		f.add("Source", "not frozen at that point, so any later writes are not here")
 	}
 	switch {
 	case following.TookOver && following.OnlyCopies:
-		f.add("Backups", "the promotion took over only a copy of the repository; the old cluster can still add points to its own")
+		f.add("Backups", "the promotion took over what may be only a copy of the repository, so the old cluster may still add points to its own")
 	case following.TookOver:
-		f.add("Backups", "the promotion took the repository over, so only this cluster can add points")
+		f.add("Backups", "the promotion took the repository over, so only this cluster can add points there")
 	case following.TakesOver:
 		f.add("Backups", "the promotion did not take the repository over, so the old cluster could still add points; "+
 			"this cluster's next `backup --repo` there takes it over, unless it has had another owner since")

@@ -312,3 +312,41 @@ func TestNoPruneHoldsUpAFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOwnerTrustsNoFormerURL(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, moved := newSource(w, "old"), w.Store.URL("moved")
+		s.addPoint()
+		s.Run("backups", "copy", s.url, moved)
+		time.Sleep(time.Second)
+		s.Run("backup", "--repo", moved, "--take-over")
+		time.Sleep(time.Second)
+		now := time.Now().UTC().Format(time.RFC3339Nano)
+		refused(s.Start("restore", s.url, "--replace", "--as-of", now), w, "--point "+s.newest)
+		s.Run("restore", moved, "--replace", "--as-of", now)
+	})
+}
+
+func TestAPromotedClusterTrustsNoRepositoryOfTheClusterThatItReplaced(t *testing.T) {
+	for _, flag := range []string{"--now", "--from-copy"} {
+		t.Run(flag, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := newSource(w, "old"), w.NewCluster("new", 3)
+				s.addPoint()
+				url := s.url
+				if flag == "--from-copy" {
+					url = replicate(w)
+				}
+				c.Run("restore", url, "--follow", "--id", "standby")
+				next := promoted(s, c, "standby", flag)
+				next.put("a", "key", "served")
+				s.put("a", "key", "stray")
+				s.addPoint()
+				time.Sleep(time.Second)
+				refused(c.Start("restore", s.url, "--replace", "--as-of", time.Now().UTC().Format(time.RFC3339Nano)), w, "wrong cluster")
+				refused(c.Start("restore", s.url, "--follow", "--replace", "--discard-writes"), w, "check --cluster")
+				holds(c, "", next.now)
+			})
+		})
+	}
+}

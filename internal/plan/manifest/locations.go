@@ -102,6 +102,14 @@ func (at Identity) Settles(added string) bool {
 	return at.state != nil && (at.Err == nil && at.final || max(at.state.Highest, at.state.Newest) >= added)
 }
 
+// HasOwned reports whether the location's history shows that a cluster has ever been its owner.
+func (at Identity) HasOwned(cluster string) bool {
+	return at.state != nil && at.state.HasOwned(cluster)
+}
+
+// IsProvenHome reports whether the location's history names it in full, which those of earlier releases do not.
+func (at Identity) IsProvenHome() bool { return at.home == repository.IsHome }
+
 // IsCopy reports whether the location's history shows that its owner adds points at another URL.
 func (at Identity) IsCopy() bool { return at.state != nil && at.home == repository.NotHome }
 

@@ -224,6 +224,11 @@ func (s *State) Owner() string {
 // OwnerCluster returns the cluster of the last tenure, or "". Call [State.InferTerms] first.
 func (s *State) OwnerCluster() string { return last(s.Terms).Cluster }
 
+// HasOwned reports whether the history has a term of a cluster. Call [State.InferTerms] first.
+func (s *State) HasOwned(cluster string) bool {
+	return slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == cluster })
+}
+
 // Disputed reports whether a point was added between two tenures of another owner.
 func (s *State) Disputed(id string) bool {
 	i := s.termOf(id)

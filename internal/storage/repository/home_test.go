@@ -182,3 +182,15 @@ func TestTablesThatTheNextOwnerNeverHadDoNotCountAsDropped(t *testing.T) {
 		})
 	}
 }
+
+func TestTheHomeFollowsTheOwnersProfile(t *testing.T) {
+	s, author, urls := newStore(), repositorytest.Owner, []string{"s3://backups/main?profile=a", "s3://backups/main?profile=b"}
+	for i := range 3 {
+		author.URL = urls[i%2]
+		must(repositorytest.AddBy(t.Context(), s, author, version(0)))
+		if state := must(repository.ReadState(t.Context(), s)); state.HomeAt(author.URL, nil) != repository.IsHome || state.HomeAt(urls[1-i%2], nil) != repository.NotHome {
+			t.Errorf("after point %d, the home is not just %s", i, author.URL)
+		}
+	}
+	checkTimes(t, s)
+}

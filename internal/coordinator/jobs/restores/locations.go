@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -78,27 +79,69 @@ func (rn *Runner) locateBackup(ctx context.Context, r *api.RestoreRequest) (loca
 
 // locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
 func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (located, error) {
-	added := jobs.Get(rn, func(v *health.View) string { return lastAdded(v, requestURLs(r)) }) // first, since a backup may be adding another
+	added := jobs.Get(rn, func(v *health.View) string { return lastAdded(v, requestURLs(r), choice.AsOf) }) // first, since a backup may be adding another
 	identities := rn.identify(ctx, r, choice)
 	found, err := rn.locateAmong(ctx, r, choice, identities, false)
-	if err == nil && !choice.AsOf.IsZero() && !slices.ContainsFunc(identities, func(at manifest.Identity) bool { return at.Settles(added) }) {
-		return located{}, fmt.Errorf("%w for that time: this cluster has added point %s there, which the history lacks, as if it had been put back from an old copy; "+
-			"pass --point %s for the last that is there", repository.ErrNoPoint, added, found.point)
+	switch {
+	case err != nil || choice.AsOf.IsZero():
+		return found, err
+	case !slices.ContainsFunc(identities, func(at manifest.Identity) bool { return at.Settles(added) }):
+		return located{}, fmt.Errorf("%w for that time: this cluster has since added a point there that the history lacks, or has taken over another URL, "+
+			"so the repository may have been put back or moved; pass --point %s for the last that is there", repository.ErrNoPoint, found.point)
+	case rn.hasReplacedOwner(found):
+		return located{}, fmt.Errorf("point %s may be from the wrong cluster: this one was promoted in its place, and may have served at that time; "+
+			"if that cluster had the right data, pass --point %[1]s", found.point)
 	}
-	return found, err
+	return found, nil
 }
 
-// lastAdded returns the last point that the cluster remembers storing at some URLs, or "".
-func lastAdded(v *health.View, urls []string) (id string) {
+// lastAdded returns an id that the history at some URLs must have reached, unless it was put back or the repository has moved:
+// that of the last point which the cluster remembers storing there, or of any take-over until a time. It may be empty.
+func lastAdded(v *health.View, urls []string, until time.Time) (id string) {
 	for _, job := range v.Jobs() {
-		if b := job.Backup; b != nil && slices.Contains(urls, b.Request.Url) {
+		b, submitted := job.Backup, time.UnixMilli(job.SubmittedMs)
+		switch {
+		case b == nil:
+		case slices.Contains(urls, b.Request.Url) && job.State == pb.JobRecord_SUCCEEDED:
+			id = max(id, job.Point)
+		case slices.Contains(urls, b.Request.Url):
 			id = max(id, b.Standing.GetNewest().GetId())
-			if job.State == pb.JobRecord_SUCCEEDED {
-				id = max(id, job.Point)
-			}
+		case b.Request.TakeOver && submitted.Before(until):
+			id = max(id, repository.PointID(submitted.Add(-time.Millisecond), b.Folder))
 		}
 	}
 	return id
+}
+
+// replacedCluster returns the other cluster in whose place this one was promoted, unless it has been a standby since, or "".
+func (rn *Runner) replacedCluster() (source string) {
+	rn.Read(func(v *health.View) {
+		for _, job := range v.Jobs() {
+			if f := job.Following; f.GetPoints() > 0 && job.Request.Prefix == "" {
+				source = ""
+				if catalog.Promoted(job) && catalog.TakesOver(job) {
+					source = f.Source
+				}
+			}
+		}
+	})
+	if source == rn.clusterID() {
+		return ""
+	}
+	return source
+}
+
+// hasReplacedOwner reports whether this cluster was promoted in place of that of a point, in a way that has not reached the repository.
+func (rn *Runner) hasReplacedOwner(at located) bool {
+	if source := rn.replacedCluster(); source == "" || source != at.root.Point.Cluster {
+		return false
+	}
+	tenure := at.home.Tenure(at.root.Point.Cluster)
+	pending := func(url string) bool {
+		_, from := rn.owner.PromotedFrom(url)
+		return from != "" && from == tenure
+	}
+	return !at.home.HasOwned(rn.clusterID()) || slices.ContainsFunc(at.urls, pending)
 }
 
 func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, bookmarks ...*repository.Bookmarks) []manifest.Identity {

@@ -75,11 +75,9 @@ func (s *submission) checkNotServing() error {
 	} else if s.found.home.OwnerCluster() == own {
 		return errors.New("this cluster owns the repository, " + advice)
 	}
-	for _, url := range requestURLs(s.r) { // the old cluster may be serving again, so only writes that would be lost count
-		if _, tenure := s.owner.PromotedFrom(url); s.r.DiscardWrites && tenure != "" && tenure == s.found.home.Tenure(newest.Cluster) {
-			return errors.New("this cluster was promoted in place of the repository's owner, and has not backed up since; check --cluster, " +
-				"or if that promotion was a mistake, save its writes with `longshore freeze` and `longshore backup --to URL`, and leave out --discard-writes")
-		}
+	if s.r.DiscardWrites && s.hasReplacedOwner(s.found) { // the old cluster may be serving again, so only writes that would be lost count
+		return errors.New("this cluster was promoted in place of the repository's owner, which has not followed it since; check --cluster, " +
+			"or if that cluster serves now, save this one's writes with `longshore freeze` and `longshore backup --to URL`, and leave out --discard-writes")
 	}
 	return nil
 }
@@ -91,6 +89,9 @@ func (s *submission) standbyWarnings(ctx context.Context) (warnings []string, er
 	}
 	if !s.found.atHome {
 		warnings = append(warnings, "the source adds its points at none of the URLs that have answered, so they may lag, and a promotion from them needs --from-copy")
+	} else if !s.found.home.IsProvenHome() {
+		warnings = append(warnings, "the source runs an earlier release, so nothing proves that it adds its points at this URL; "+
+			"if this is a replica, let it catch up before you promote")
 	}
 	return warnings, err
 }
