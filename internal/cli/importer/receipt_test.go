@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestAnOddOrLargeReceiptIsRefused(t *testing.T) {
@@ -33,6 +34,7 @@ func TestAnOddOrLargeReceiptIsRefused(t *testing.T) {
 }
 
 func TestAReceiptOfVeryLongKeysCanBeStored(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r, key := &receipt{Version: receiptVersion, Number: 1}, make([]byte, 64<<10)
 	for range 250 {
 		r.Entries = append(r.Entries, &entry{File: backup.File{FirstKey: key, LastKey: key}})

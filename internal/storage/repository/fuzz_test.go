@@ -15,10 +15,11 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
-var forgeries = flag.Uint64("forgeries", 60, "how many seeds TestNoForgedHistoryMakesACommandPanicOrLoop runs")
+var forgeries = flag.Uint64("forgeries", 120, "how many seeds TestNoForgedHistoryMakesACommandPanicOrLoop runs")
 
 // A forger changes the fields of histories and points to values that pass for sound ones.
 type forger struct {
@@ -30,7 +31,7 @@ func (f forger) pick(choices ...any) any { return choices[f.IntN(len(choices))] 
 
 func (f forger) id() string {
 	if f.IntN(3) == 0 {
-		return f.pick("", "", "", "2020", "00000000-000000.000-00000000", "99999999-999999.999-ffffffff").(string)
+		return f.pick("", "", "2020", "x", "00000000-000000.000-00000000", "99999999-999999.999-ffffffff").(string)
 	}
 	return f.ids[f.IntN(len(f.ids))]
 }
@@ -77,6 +78,7 @@ func (f forger) forge(t *testing.T, s store) {
 }
 
 func TestNoForgedHistoryMakesACommandPanicOrLoop(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *forgeries {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runForgery(t, seed) })
 	}
