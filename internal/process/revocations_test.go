@@ -45,3 +45,19 @@ func TestAnEmptiedProcessRefusesTheSharedCredentialsIfAnotherDoes(t *testing.T) 
 		}
 	}
 }
+
+func TestAnEmptyProcessKeepsOnlyTheRevocationsOfTheClusterThatItJoins(t *testing.T) {
+	folder := trusttest.Folders(t, "c:1").Node
+	server, pool := rpc.NewServer(folder, slog.New(slog.DiscardHandler)), rpc.NewPool(folder, nil)
+	t.Cleanup(func() { pool.Close(); server.Close() })
+	empty := NewRevocations(server, pool)
+	empty.Hear(1, []*api.Revocation{{Name: "ours"}})
+	empty.Hear(2, []*api.Revocation{{Name: "theirs"}})
+	if !server.Revoked().Has("ours") || len(empty.Own().List()) > 0 {
+		t.Errorf("with no cluster, it refuses %v and would store %v", server.Revoked().List(), empty.Own().List())
+	}
+	empty.Join(1)
+	if refused := server.Revoked(); !refused.Has("ours") || refused.Has("theirs") || empty.Own().Has("theirs") {
+		t.Errorf("it refuses %v and would store %v", refused.List(), empty.Own().List())
+	}
+}
