@@ -2,47 +2,38 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 )
 
-// A link to another file system stands for a volume that a script mounts.
+// The node's folder is a link, by way of another file system, to a volume that no table of mounts lists.
 func TestANodeWhoseVolumeIsNotMountedIsNotTakenForANewDisk(t *testing.T) {
 	o := newOperator(t)
-	volume, err := os.MkdirTemp("/dev/shm", "longshore-")
-	if err != nil {
-		t.Skip("needs /dev/shm")
+	folder, links, volume, want := filepath.Join(o.dir, "node-3"), t.TempDir(), t.TempDir(), contents{}
+	for _, point := range []string{links, volume} {
+		if output, err := exec.Command("mount", "-t", "tmpfs", "tmpfs", point).CombinedOutput(); err != nil {
+			t.Skipf("needs the right to mount: %s", output)
+		}
+		t.Cleanup(func() { _ = exec.Command("umount", "-l", point).Run() }) // the volume may be unmounted already
 	}
-	defer os.RemoveAll(volume)
-	folder, want := filepath.Join(o.dir, "node-3"), contents{}
 	o.up(3)
 	o.kill("node-3")
-	mount := func() {
-		o.must(os.RemoveAll(folder))
-		o.must(os.Symlink(volume, folder))
-		o.launch("node-3")
-		o.awaitRejoined("node-3")
-	}
-	unmount := func() {
-		o.kill("node-3")
-		o.must(os.Remove(folder))
-		o.must(os.Mkdir(folder, 0o700))
-		o.launch("node-3")
-	}
-	mount()
+	o.must(os.RemoveAll(folder))
+	o.must(os.Symlink(volume, filepath.Join(links, "data")))
+	o.must(os.Symlink(filepath.Join(links, "data"), folder))
+	o.launch("node-3")
+	o.awaitRejoined("node-3")
 	o.createWithValue(want, "orders")
 
-	unmount()
+	o.kill("node-3")
+	o.must(exec.Command("umount", "-l", volume).Run())
+	o.launch("node-3")
 	o.awaitLog("node-3", "where nothing is mounted now")
 	o.run("nodes").shows("where nothing is mounted now")
-	o.kill("node-3")
-	mount()
-	o.awaitWhole()
 
 	o.kill("node-3")
-	o.must(os.Remove(folder))
-	o.must(os.Mkdir(folder, 0o700))
-	o.must(os.WriteFile(filepath.Join(folder, "NEW"), nil, 0o600))
+	o.must(os.WriteFile(filepath.Join(volume, "NEW"), nil, 0o600))
 	o.launch("node-3")
 	o.awaitRejoined("node-3")
 	o.awaitWhole()

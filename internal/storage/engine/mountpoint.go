@@ -12,6 +12,9 @@ const newFile = "NEW"
 // and whether an operator has marked the directory as new.
 func (d *Disk) Place() (folder, mountPoint string, markedNew bool) {
 	folder, _ = filepath.Abs(d.dir) // an empty path is under no mount point
+	if resolved, err := filepath.EvalSymlinks(folder); err == nil { // a simulated disk has no links
+		folder = resolved
+	}
 	mountPoint = folder
 	own, err := d.fs.Stat(folder)
 	for err == nil && mountPoint != filepath.Dir(mountPoint) {
