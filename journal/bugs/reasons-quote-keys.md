@@ -5,5 +5,5 @@
 - **Fix.** The checks of a data file name the file, and a key's number where that helps. Only `FileWriter` still quotes keys, to the program that gave them.
 - **Rejected.** Hiding reasons from monitors, whose job is to report them. Or cutting keys out of replies, which would rest on the wording of each message, and leave them in the logs.
 - **Cost.** The author of a faulty writer must look the keys up in the file.
-- **What remains.** A backup that meets a pair past the limits names its key, since the operator has to delete it. Errors about a broken invariant give a shard's bounds in hexadecimal.
+- **What remains.** A backup that meets a pair past the limits gives its size, and the operator finds its key with `export`. Errors about a broken invariant give a shard's bounds in hexadecimal.
 - **Tests.** `TestFilesThatBreakTheFormatAreDamaged` and `TestDamageIsNamedAndTheRestIsReused`.

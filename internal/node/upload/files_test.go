@@ -2,6 +2,7 @@ package upload
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,14 +23,14 @@ func TestAPairBeyondTheLimitsFailsACopyForGood(t *testing.T) {
 	}
 	defer e.Close()
 	lease, _ := e.Claim(keys.TableSpan(1))
-	if err := lease.Put(keys.Encode(1, make([]byte, backup.MaxKey+1)), nil); err != nil {
+	if err := lease.Put(keys.Encode(1, append([]byte("secret"), make([]byte, backup.MaxKey)...)), nil); err != nil {
 		t.Fatal(err)
 	}
 	view, _ := lease.View()
 	defer view.Close()
 	maker := &fileMaker{order: &pb.CopyOrder{}, read: func() {}}
 	piece := &pb.Piece{Start: view.Span().Start, End: view.Span().End, Tables: []*pb.PieceTable{{Id: 1}}}
-	if _, err := maker.writeFiles(t.Context(), view, piece, nil); status.Code(err) != codes.OutOfRange {
+	if _, err := maker.writeFiles(t.Context(), view, piece, nil); status.Code(err) != codes.OutOfRange || strings.Contains(err.Error(), "secret") {
 		t.Errorf("the copy ended with %v", err)
 	}
 }

@@ -249,7 +249,7 @@ func (t *table) writePairs(start, end []byte, fileSize int64) error {
 
 func checkPair(key, value []byte) error {
 	if err := backup.CheckPair(key, value); err != nil { // an earlier release restored it
-		return fmt.Errorf("the pair with the key %.64q %w: %w", key, ErrPair, err)
+		return fmt.Errorf("a pair %w, which `longshore export` will show: %w", ErrPair, err) // without its key, since monitors see a job's reason
 	}
 	return nil
 }
