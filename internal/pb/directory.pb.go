@@ -253,7 +253,7 @@ type ListedTable struct {
 	Job string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	// As in TableRecord.
 	FirstId uint64 `protobuf:"varint,3,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	// With a table that has only a name: a restore was cancelled before it opened this one, and after it had opened others.
+	// With a table that has only a name: a restore was cancelled before it opened this one, and others of its backup are open.
 	Unopened bool `protobuf:"varint,4,opt,name=unopened,proto3" json:"unopened,omitempty"`
 	// It is hidden in a standby, which may replace or remove it with any point.
 	InStandby     bool `protobuf:"varint,5,opt,name=in_standby,json=inStandby,proto3" json:"in_standby,omitempty"`

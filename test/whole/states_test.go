@@ -287,6 +287,16 @@ func TestAWaitSucceedsOnceWhatACancelLeftOutIsThere(t *testing.T) {
 			createHeld(c)
 			c.Run("table", "drop", heldTable, "--yes")
 		},
+		"or once another backup has replaced the rest": func(c *whole.Cluster) {
+			c.Run("put", "acme/first", "k", "other")
+			c.Run("backup", "--to", c.Store.URL("other"))
+			c.Run("restore", c.Store.URL("other"), "--replace", "--keep-old", "old/")
+		},
+		"and not when a retry is cancelled too": func(c *whole.Cluster) {
+			cancelRestoreOfHeld(c)
+			fails(c, 1, `"acme/t" is missing`, "table", "wait", "acme/*")
+			createHeld(c)
+		},
 		"or once all of that restore is dropped": func(c *whole.Cluster) {
 			c.Run("table", "create", "acme/other")
 			c.Run("table", "drop", "acme/first", "--yes")
@@ -327,4 +337,25 @@ func TestStatusNamesALostCopyWhileItsShardElects(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
+}
+
+func cancelRestoreOfHeld(c *whole.Cluster, flags ...string) {
+	c.Run(append([]string{"restore", c.Store.URL("tenant"), "--tables", heldTable, "--id", "rest", "--detach", "--rate-limit", "1kB/s"}, flags...)...)
+	time.Sleep(time.Second)
+	c.Run("job", "cancel", "rest")
+}
+
+func TestAWaitMissesOnlyWhatACancelLeftOutOfAnOpenBackup(t *testing.T) {
+	for flag, passes := range map[string]bool{"--source=auto": false, "--prefix=drill-": true} {
+		t.Run(flag, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				c := w.NewCluster("main", 3)
+				c.Run("restore", tenantBackup(c), "--tables", "acme/first")
+				cancelRestoreOfHeld(c, flag)
+				if err := c.Start("table", "wait", "*").Err(); (err == nil) != passes {
+					w.Errorf("the wait gave %v", err)
+				}
+			})
+		})
+	}
 }

@@ -55,11 +55,11 @@ func (c *Catalog) cancelPiece(job *pb.JobRecord) (last bool) {
 	if room == 0 {
 		return false
 	}
-	tables := firstOf(c.tables.from(at.NextTable), room)
+	tables, part := firstOf(c.tables.from(at.NextTable), room), c.openedPart(job)
 	for _, t := range tables {
 		if at.NextTable = t.Id + 1; t.Job == job.Number && unpublished(t) {
 			c.deleteTable(t)
-			c.noteUnopened(job, t)
+			c.noteUnopened(part, t)
 			if t.State == pb.TableRecord_FAILED {
 				c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
 			}

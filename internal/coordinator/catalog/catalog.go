@@ -158,6 +158,7 @@ func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
 // Apply carries out a batch, and returns for each command why it was refused, or nil.
 func (c *Catalog) Apply(index uint64, batch *pb.Batch) []error {
 	defer c.restores.classify()
+	defer c.reviewUnopened()
 	c.noteTerm(batch.Term, c.header.IdFloor+index)
 	c.header.Revision, c.now = c.header.IdFloor+index, batch.UnixMs
 	if batch.Token != 0 {

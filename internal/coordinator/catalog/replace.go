@@ -184,6 +184,7 @@ func (c *Catalog) reportPart(job *pb.JobRecord, tables []*pb.TableRecord) {
 // cancelSwaps discards a job's tables that are published and not yet swapped in, and lets their old tables serve again.
 func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 	var discarded []*pb.TableRecord
+	part := c.openedPart(job)
 	for _, u := range slices.Collect(c.Unreported()) {
 		if u.Job != job.Number {
 			continue
@@ -206,6 +207,7 @@ func (c *Catalog) cancelSwaps(job *pb.JobRecord) {
 				c.editTable(old, func(t *pb.TableRecord) { t.Swap = nil }) // its last fence opens it
 			}
 			c.deleteTable(t)
+			c.noteUnopened(part, t)
 			discarded = append(discarded, t)
 		}
 	}

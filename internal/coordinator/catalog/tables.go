@@ -83,6 +83,9 @@ func (c *Catalog) nameChanged(text string) {
 }
 
 func (c *Catalog) putTable(t *pb.TableRecord) {
+	if t.State == pb.TableRecord_READY && !t.Staged && t.Standby == 0 {
+		c.unopened.remove(t.Name)
+	}
 	if c.tables.put(t.Id, t); setAside(t) {
 		c.setAside.ReplaceOrInsert(t.Id)
 	} else {
@@ -100,7 +103,6 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 		return
 	}
 	c.names.ReplaceOrInsert(name{t.Name, t.Id})
-	c.unopened.remove(t.Name)
 	if t.NewName != "" {
 		c.names.ReplaceOrInsert(name{t.NewName, t.Id})
 	}
@@ -405,7 +407,6 @@ func (c *Catalog) finishChange(t *pb.TableRecord) {
 		c.addTable(t)
 		c.header.Renames++
 	}
-	c.reviewUnopened(t.Job)
 }
 
 // markTable orders a created table's shard to store that the table exists. The shard's disks then show the create

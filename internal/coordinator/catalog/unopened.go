@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -9,8 +10,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A restore that is cancelled after it has opened some tables leaves a part that could pass for the whole. So the catalog
-// remembers the names that the job never opened. It forgets one when a table takes it, and all when the job's last table is dropped.
+// A cancelled restore may leave a part of a backup open that could pass for the whole. So the catalog remembers the names that
+// the job never opened, under the job that opened the part: itself, or an earlier one of the same backup and prefix. It forgets
+// a name when a table opens under it, and all of them when each table of that part has been dropped, renamed or replaced.
 
 // remembersUnopened is the cluster version from which it does.
 const remembersUnopened = 7
@@ -18,7 +20,7 @@ const remembersUnopened = 7
 // unopenedNames holds those names. Its records never change.
 type unopenedNames struct {
 	byName *btree.BTreeG[*pb.UnopenedName]
-	// firstTables has the lowest table id of each job that has left some.
+	// firstTables has, for each job that opened such a part, an id below which it has no table left.
 	firstTables map[uint64]uint64
 }
 
@@ -31,7 +33,7 @@ func (u unopenedNames) clone() unopenedNames { return unopenedNames{byName: u.by
 
 func (u unopenedNames) add(n *pb.UnopenedName) {
 	u.byName.ReplaceOrInsert(n)
-	u.firstTables[n.Job] = n.FirstTable
+	u.firstTables[n.Job] = max(u.firstTables[n.Job], n.FirstTable)
 }
 
 func (u unopenedNames) remove(text string) {
@@ -42,7 +44,7 @@ func (u unopenedNames) remove(text string) {
 
 func (u unopenedNames) all(yield func(*pb.UnopenedName) bool) { u.byName.Ascend(yield) }
 
-// Unopened reports whether a cancelled restore never opened a table of this name, and none has taken the name since.
+// Unopened reports whether a cancelled restore never opened a table of this name, and none has opened under it since.
 func (c *Catalog) Unopened(text string) bool {
 	return c.unopened.byName.Has(&pb.UnopenedName{Name: text})
 }
@@ -74,29 +76,52 @@ func (c *Catalog) UnopenedPrefixes() (prefixes []string) {
 	return prefixes
 }
 
-// noteUnopened remembers the name of a table that a cancel has just deleted.
-func (c *Catalog) noteUnopened(job *pb.JobRecord, t *pb.TableRecord) {
-	if c.Version() >= remembersUnopened && job.TablesDone > 0 && !t.VerifyOnly && t.Standby == 0 && c.Named(t.Name) == nil {
-		c.unopened.add(&pb.UnopenedName{Name: t.Name, Job: job.Number, FirstTable: job.FirstTable})
+// openedPart returns the latest job that has opened tables of a job's backup under its prefix, or nil.
+func (c *Catalog) openedPart(job *pb.JobRecord) *pb.JobRecord {
+	restores := func(j *pb.JobRecord) bool {
+		return j.Request != nil && !Verifies(j) && j.Following == nil && j.Standby == 0
+	}
+	if c.Version() < remembersUnopened || !restores(job) {
+		return nil
+	}
+	for _, other := range slices.Backward(c.Jobs()) {
+		if restores(other) && other.TablesDone > 0 && other.Request.Prefix == job.Request.Prefix && bytes.Equal(other.Digest, job.Digest) {
+			return other
+		}
+	}
+	return nil
+}
+
+// noteUnopened remembers the name of a table that a cancel has just deleted. part is from openedPart.
+func (c *Catalog) noteUnopened(part *pb.JobRecord, t *pb.TableRecord) {
+	if part != nil && c.Named(t.Name) == nil {
+		c.unopened.add(&pb.UnopenedName{Name: t.Name, Job: part.Number, FirstTable: part.FirstTable})
 	}
 }
 
-// reviewUnopened forgets the names that a job has left, if it has no table any more.
-func (c *Catalog) reviewUnopened(job uint64) {
-	first, leftNames := c.unopened.firstTables[job]
-	if !leftNames {
-		return
-	}
-	for t := range c.tables.from(first) {
-		if t.Job == job {
-			return
+// reviewUnopened forgets the names of the parts that are gone.
+func (c *Catalog) reviewUnopened() {
+	for job, first := range c.unopened.firstTables {
+		if t := c.firstAsRestored(job, first); t != nil {
+			c.unopened.firstTables[job] = t.Id
+			continue
+		}
+		delete(c.unopened.firstTables, job)
+		for n := range c.unopened.clone().all {
+			if n.Job == job {
+				c.unopened.remove(n.Name)
+				c.nameChanged(n.Name)
+			}
 		}
 	}
-	delete(c.unopened.firstTables, job)
-	for n := range c.unopened.clone().all {
-		if n.Job == job {
-			c.unopened.remove(n.Name)
-			c.nameChanged(n.Name)
+}
+
+// firstAsRestored returns a job's first table, from an id on, that has not been renamed or replaced; or nil.
+func (c *Catalog) firstAsRestored(job, from uint64) *pb.TableRecord {
+	for t := range c.tables.from(from) {
+		if t.Job == job && t.Version == 0 {
+			return t
 		}
 	}
+	return nil
 }

@@ -32,7 +32,7 @@ func TestACancelKeepsTheNamesThatItLeftOut(t *testing.T) {
 			t.Errorf("version %d keeps the names %q and the prefixes %q", clusterVersion, names, prefixes)
 		}
 		c.putJob(&pb.JobRecord{Number: 2, Id: "again", Request: &api.RestoreRequest{Prefix: "acme/"}, FirstTable: 4, Tables: 1, TablesWritten: 1})
-		c.addTable(&pb.TableRecord{Id: 4, Name: "acme/b", Job: 2})
+		c.addTable(&pb.TableRecord{Id: 4, Name: "acme/b", Job: 2, State: pb.TableRecord_READY})
 		if names, prefixes := slices.Collect(c.UnopenedNames()), c.UnopenedPrefixes(); len(names)+len(prefixes) > 0 {
 			t.Errorf("after another restore, version %d keeps the names %q and the prefixes %q", clusterVersion, names, prefixes)
 		}
