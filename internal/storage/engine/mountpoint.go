@@ -11,7 +11,7 @@ const newFile = "NEW"
 // Place returns the data directory's absolute path, the highest folder on the way to it that is on the same file system,
 // and whether an operator has marked the directory as new.
 func (d *Disk) Place() (folder, mountPoint string, markedNew bool) {
-	folder, _ = filepath.Abs(d.dir) // an empty path is under no mount point
+	folder, _ = filepath.Abs(d.dir)                                 // an empty path is under no mount point
 	if resolved, err := filepath.EvalSymlinks(folder); err == nil { // a simulated disk has no links
 		folder = resolved
 	}
