@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -186,7 +186,9 @@ type BackupRecord struct {
 	Frozen bool `protobuf:"varint,700,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// What has been found wrong with the repository's points, until the job stores one that has found all its objects since.
 	// Unset before cluster version 7.
-	Damage        string `protobuf:"bytes,840,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,840,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The full point that the present one is, or descends from. Unset before cluster version 7.
+	Origin        string `protobuf:"bytes,841,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,75 @@ func (x *BackupRecord) GetDamage() string {
 	return ""
 }
 
+func (x *BackupRecord) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+// Rot is damage that a job has found by reading a backup.
+type Rot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Urls  []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	Point string                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
+	// The catalog's, when that was noted.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rot) Reset() {
+	*x = Rot{}
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rot) ProtoMessage() {}
+
+func (x *Rot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rot.ProtoReflect.Descriptor instead.
+func (*Rot) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rot) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
+func (x *Rot) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *Rot) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // NoteDamage sets the `damage` of some backups.
 type NoteDamage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +471,7 @@ type NoteDamage struct {
 
 func (x *NoteDamage) Reset() {
 	*x = NoteDamage{}
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +483,7 @@ func (x *NoteDamage) String() string {
 func (*NoteDamage) ProtoMessage() {}
 
 func (x *NoteDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +496,7 @@ func (x *NoteDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDamage.ProtoReflect.Descriptor instead.
 func (*NoteDamage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NoteDamage) GetJobs() []uint64 {
@@ -475,7 +546,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +558,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +571,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Standing) GetPoints() int64 {
@@ -610,16 +681,18 @@ func (x *Standing) GetLastPrune() *api.Prune {
 
 // NotePrune records a standing backup's last prune.
 type NotePrune struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Prune         *api.Prune             `protobuf:"bytes,2,opt,name=prune,proto3" json:"prune,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Prune *api.Prune             `protobuf:"bytes,2,opt,name=prune,proto3" json:"prune,omitempty"`
+	// The last point that it has found damaged, if any.
+	Damaged       string `protobuf:"bytes,840,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NotePrune) Reset() {
 	*x = NotePrune{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +704,7 @@ func (x *NotePrune) String() string {
 func (*NotePrune) ProtoMessage() {}
 
 func (x *NotePrune) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +717,7 @@ func (x *NotePrune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotePrune.ProtoReflect.Descriptor instead.
 func (*NotePrune) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NotePrune) GetJob() uint64 {
@@ -661,6 +734,13 @@ func (x *NotePrune) GetPrune() *api.Prune {
 	return nil
 }
 
+func (x *NotePrune) GetDamaged() string {
+	if x != nil {
+		return x.Damaged
+	}
+	return ""
+}
+
 // Aside names the attempt from whose cut new tables are being stored, beside later points.
 type Aside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +753,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +765,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +778,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Aside) GetCut() uint64 {
@@ -734,7 +814,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +826,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +839,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Audit) GetKey() []byte {
@@ -790,7 +870,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +882,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +895,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -851,7 +931,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +943,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +956,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -909,14 +989,16 @@ type AddedPoint struct {
 	// Those of `shards_read` whose written keys no replica knew.
 	ShardsCompared int64 `protobuf:"varint,730,opt,name=shards_compared,json=shardsCompared,proto3" json:"shards_compared,omitempty"`
 	// The selected tables that it lacks, if any. Unset only before cluster version 7.
-	Lacks         *api.MissingTables `protobuf:"bytes,840,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks *api.MissingTables `protobuf:"bytes,840,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// As in BackupRecord.
+	Origin        string `protobuf:"bytes,841,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1010,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1023,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -1028,6 +1110,13 @@ func (x *AddedPoint) GetLacks() *api.MissingTables {
 	return nil
 }
 
+func (x *AddedPoint) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
 // StepBackup moves a backup on, if it is still at the given attempt.
 type StepBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1054,7 +1143,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1155,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1168,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -1288,7 +1377,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1389,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1402,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1369,7 +1458,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1470,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1483,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1420,7 +1509,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1521,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1534,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1479,7 +1568,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1580,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1593,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1585,7 +1674,7 @@ type Tracking struct {
 
 func (x *Tracking) Reset() {
 	*x = Tracking{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1686,7 @@ func (x *Tracking) String() string {
 func (*Tracking) ProtoMessage() {}
 
 func (x *Tracking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1699,7 @@ func (x *Tracking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
 func (*Tracking) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tracking) GetParent() uint64 {
@@ -1646,7 +1735,7 @@ type UnwrittenRequest struct {
 
 func (x *UnwrittenRequest) Reset() {
 	*x = UnwrittenRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1747,7 @@ func (x *UnwrittenRequest) String() string {
 func (*UnwrittenRequest) ProtoMessage() {}
 
 func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1760,7 @@ func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrittenRequest.ProtoReflect.Descriptor instead.
 func (*UnwrittenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnwrittenRequest) GetJob() uint64 {
@@ -1707,7 +1796,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1808,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1821,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1760,7 +1849,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1861,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1874,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1815,7 +1904,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1916,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1929,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1889,7 +1978,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1990,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2003,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -1983,7 +2072,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2084,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2097,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -2040,7 +2129,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2141,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2154,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -2120,7 +2209,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2221,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2234,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -2246,7 +2335,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2347,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2360,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -2363,7 +2452,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2464,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2477,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -2445,7 +2534,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2546,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2559,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -2528,7 +2617,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2629,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2642,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2697,14 +2786,16 @@ type StepBackup_Commit struct {
 	Audit          *Audit `protobuf:"bytes,732,opt,name=audit,proto3" json:"audit,omitempty"`
 	Flaw           string `protobuf:"bytes,735,opt,name=flaw,proto3" json:"flaw,omitempty"`
 	// Set if the point leaves out new tables that its cut has.
-	LeftOut       *StepBackup_LeftOut `protobuf:"bytes,736,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut *StepBackup_LeftOut `protobuf:"bytes,736,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// As in BackupRecord.
+	Origin        string `protobuf:"bytes,841,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2807,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2820,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2816,6 +2907,13 @@ func (x *StepBackup_Commit) GetLeftOut() *StepBackup_LeftOut {
 	return nil
 }
 
+func (x *StepBackup_Commit) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
 // LeftOut replaces the counts of Taken.
 type StepBackup_LeftOut struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2830,7 +2928,7 @@ type StepBackup_LeftOut struct {
 
 func (x *StepBackup_LeftOut) Reset() {
 	*x = StepBackup_LeftOut{}
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2940,7 @@ func (x *StepBackup_LeftOut) String() string {
 func (*StepBackup_LeftOut) ProtoMessage() {}
 
 func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2953,7 @@ func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_LeftOut.ProtoReflect.Descriptor instead.
 func (*StepBackup_LeftOut) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9, 2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *StepBackup_LeftOut) GetTables() int64 {
@@ -2901,7 +2999,7 @@ type CopyOrder_Batch struct {
 
 func (x *CopyOrder_Batch) Reset() {
 	*x = CopyOrder_Batch{}
-	mi := &file_internal_pb_backup_proto_msgTypes[34]
+	mi := &file_internal_pb_backup_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3011,7 @@ func (x *CopyOrder_Batch) String() string {
 func (*CopyOrder_Batch) ProtoMessage() {}
 
 func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[34]
+	mi := &file_internal_pb_backup_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3024,7 @@ func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
 func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *CopyOrder_Batch) GetParent() uint64 {
@@ -2954,7 +3052,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xc4\x06\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xdd\x06\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -2982,13 +3080,18 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0etake_over_from\x18\xc9\x04 \x01(\tR\ftakeOverFrom\x12\x1b\n" +
 	"\bprevious\x18\xa8\x05 \x01(\tR\bprevious\x12\x17\n" +
 	"\x06frozen\x18\xbc\x05 \x01(\bR\x06frozen\x12\x17\n" +
-	"\x06damage\x18\xc8\x06 \x01(\tR\x06damage\";\n" +
+	"\x06damage\x18\xc8\x06 \x01(\tR\x06damage\x12\x17\n" +
+	"\x06origin\x18\xc9\x06 \x01(\tR\x06origin\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"8\n" +
+	"COMMITTING\x10\x03\"K\n" +
+	"\x03Rot\x12\x12\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x14\n" +
+	"\x05point\x18\x02 \x01(\tR\x05point\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"8\n" +
 	"\n" +
 	"NoteDamage\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\x12\x16\n" +
@@ -3009,10 +3112,11 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aflaw_ms\x18\xde\x05 \x01(\x03R\x06flawMs\x120\n" +
 	"\x05aside\x18\xe0\x05 \x01(\v2\x19.longshore.internal.AsideR\x05aside\x123\n" +
 	"\n" +
-	"last_prune\x18\xaa\x06 \x01(\v2\x13.longshore.v1.PruneR\tlastPrune\"H\n" +
+	"last_prune\x18\xaa\x06 \x01(\v2\x13.longshore.v1.PruneR\tlastPrune\"c\n" +
 	"\tNotePrune\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12)\n" +
-	"\x05prune\x18\x02 \x01(\v2\x13.longshore.v1.PruneR\x05prune\"K\n" +
+	"\x05prune\x18\x02 \x01(\v2\x13.longshore.v1.PruneR\x05prune\x12\x19\n" +
+	"\adamaged\x18\xc8\x06 \x01(\tR\adamaged\"K\n" +
 	"\x05Aside\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x18\n" +
@@ -3026,7 +3130,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\vsurrendered\x18\x03 \x01(\x04R\vsurrendered\"Z\n" +
 	"\tNoteLocks\x129\n" +
 	"\x05locks\x18\x01 \x03(\v2#.longshore.internal.CoordinatorLockR\x05locks\x12\x12\n" +
-	"\x04anew\x18\x02 \x01(\bR\x04anew\"\xf8\x02\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"\x91\x03\n" +
 	"\n" +
 	"AddedPoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
@@ -3042,7 +3146,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fcut_revision\x18\xc4\x04 \x01(\x04R\vcutRevision\x12(\n" +
 	"\x0fshards_compared\x18\xda\x05 \x01(\x03R\x0eshardsCompared\x122\n" +
-	"\x05lacks\x18\xc8\x06 \x01(\v2\x1b.longshore.v1.MissingTablesR\x05lacks\"\xb9\r\n" +
+	"\x05lacks\x18\xc8\x06 \x01(\v2\x1b.longshore.v1.MissingTablesR\x05lacks\x12\x17\n" +
+	"\x06origin\x18\xc9\x06 \x01(\tR\x06origin\"\xd2\r\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -3081,7 +3186,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tpositions\x18\xee\x03 \x03(\v23.longshore.internal.StepBackup.Taken.PositionsEntryR\tpositions\x1a^\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xb1\x03\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.NodePositionR\x05value:\x028\x01\x1a\xca\x03\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -3095,7 +3200,8 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0fshards_compared\x18\xdb\x05 \x01(\x03R\x0eshardsCompared\x120\n" +
 	"\x05audit\x18\xdc\x05 \x01(\v2\x19.longshore.internal.AuditR\x05audit\x12\x13\n" +
 	"\x04flaw\x18\xdf\x05 \x01(\tR\x04flaw\x12B\n" +
-	"\bleft_out\x18\xe0\x05 \x01(\v2&.longshore.internal.StepBackup.LeftOutR\aleftOut\x1a\x88\x01\n" +
+	"\bleft_out\x18\xe0\x05 \x01(\v2&.longshore.internal.StepBackup.LeftOutR\aleftOut\x12\x17\n" +
+	"\x06origin\x18\xc9\x06 \x01(\tR\x06origin\x1a\x88\x01\n" +
 	"\aLeftOut\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12!\n" +
 	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\x12,\n" +
@@ -3247,113 +3353,114 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),    // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),       // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),       // 2: longshore.internal.BackupRecord
-	(*NoteDamage)(nil),         // 3: longshore.internal.NoteDamage
-	(*Standing)(nil),           // 4: longshore.internal.Standing
-	(*NotePrune)(nil),          // 5: longshore.internal.NotePrune
-	(*Aside)(nil),              // 6: longshore.internal.Aside
-	(*Audit)(nil),              // 7: longshore.internal.Audit
-	(*HistoryPosition)(nil),    // 8: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),          // 9: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),         // 10: longshore.internal.AddedPoint
-	(*StepBackup)(nil),         // 11: longshore.internal.StepBackup
-	(*Piece)(nil),              // 12: longshore.internal.Piece
-	(*PieceTable)(nil),         // 13: longshore.internal.PieceTable
-	(*CutName)(nil),            // 14: longshore.internal.CutName
-	(*CutRequest)(nil),         // 15: longshore.internal.CutRequest
-	(*Tracking)(nil),           // 16: longshore.internal.Tracking
-	(*UnwrittenRequest)(nil),   // 17: longshore.internal.UnwrittenRequest
-	(*WritePosition)(nil),      // 18: longshore.internal.WritePosition
-	(*NodePosition)(nil),       // 19: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),       // 20: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),        // 21: longshore.internal.CutResponse
-	(*HeldPiece)(nil),          // 22: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),        // 23: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),          // 24: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),       // 25: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),        // 26: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),         // 27: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),   // 28: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil),  // 29: longshore.internal.StepBackup.Commit
-	(*StepBackup_LeftOut)(nil), // 30: longshore.internal.StepBackup.LeftOut
-	nil,                        // 31: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                        // 32: longshore.internal.CutRequest.MarkedEntry
-	nil,                        // 33: longshore.internal.CutResponse.IndexesEntry
-	nil,                        // 34: longshore.internal.CutResponse.MarkedEntry
-	nil,                        // 35: longshore.internal.CutResponse.BasesEntry
-	(*CopyOrder_Batch)(nil),    // 36: longshore.internal.CopyOrder.Batch
-	nil,                        // 37: longshore.internal.CopyOrder.Batch.BasesEntry
-	(*api.BackupRequest)(nil),  // 38: longshore.v1.BackupRequest
-	(*api.Prune)(nil),          // 39: longshore.v1.Prune
-	(*CoordinatorLock)(nil),    // 40: longshore.internal.CoordinatorLock
-	(*api.MissingTables)(nil),  // 41: longshore.v1.MissingTables
-	(*api.Traffic)(nil),        // 42: longshore.v1.Traffic
-	(*Totals)(nil),             // 43: longshore.internal.Totals
-	(*Slice)(nil),              // 44: longshore.internal.Slice
-	(*File)(nil),               // 45: longshore.internal.File
+	(*Rot)(nil),                // 3: longshore.internal.Rot
+	(*NoteDamage)(nil),         // 4: longshore.internal.NoteDamage
+	(*Standing)(nil),           // 5: longshore.internal.Standing
+	(*NotePrune)(nil),          // 6: longshore.internal.NotePrune
+	(*Aside)(nil),              // 7: longshore.internal.Aside
+	(*Audit)(nil),              // 8: longshore.internal.Audit
+	(*HistoryPosition)(nil),    // 9: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),          // 10: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),         // 11: longshore.internal.AddedPoint
+	(*StepBackup)(nil),         // 12: longshore.internal.StepBackup
+	(*Piece)(nil),              // 13: longshore.internal.Piece
+	(*PieceTable)(nil),         // 14: longshore.internal.PieceTable
+	(*CutName)(nil),            // 15: longshore.internal.CutName
+	(*CutRequest)(nil),         // 16: longshore.internal.CutRequest
+	(*Tracking)(nil),           // 17: longshore.internal.Tracking
+	(*UnwrittenRequest)(nil),   // 18: longshore.internal.UnwrittenRequest
+	(*WritePosition)(nil),      // 19: longshore.internal.WritePosition
+	(*NodePosition)(nil),       // 20: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),       // 21: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),        // 22: longshore.internal.CutResponse
+	(*HeldPiece)(nil),          // 23: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),        // 24: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),          // 25: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),       // 26: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),        // 27: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),         // 28: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),   // 29: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil),  // 30: longshore.internal.StepBackup.Commit
+	(*StepBackup_LeftOut)(nil), // 31: longshore.internal.StepBackup.LeftOut
+	nil,                        // 32: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                        // 33: longshore.internal.CutRequest.MarkedEntry
+	nil,                        // 34: longshore.internal.CutResponse.IndexesEntry
+	nil,                        // 35: longshore.internal.CutResponse.MarkedEntry
+	nil,                        // 36: longshore.internal.CutResponse.BasesEntry
+	(*CopyOrder_Batch)(nil),    // 37: longshore.internal.CopyOrder.Batch
+	nil,                        // 38: longshore.internal.CopyOrder.Batch.BasesEntry
+	(*api.BackupRequest)(nil),  // 39: longshore.v1.BackupRequest
+	(*api.Prune)(nil),          // 40: longshore.v1.Prune
+	(*CoordinatorLock)(nil),    // 41: longshore.internal.CoordinatorLock
+	(*api.MissingTables)(nil),  // 42: longshore.v1.MissingTables
+	(*api.Traffic)(nil),        // 43: longshore.v1.Traffic
+	(*Totals)(nil),             // 44: longshore.internal.Totals
+	(*Slice)(nil),              // 45: longshore.internal.Slice
+	(*File)(nil),               // 46: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	38, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	39, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
-	4,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	10, // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	10, // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	10, // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	7,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
-	6,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
-	39, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
-	39, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
-	40, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	41, // 11: longshore.internal.AddedPoint.lacks:type_name -> longshore.v1.MissingTables
-	28, // 12: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	29, // 13: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	13, // 14: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	5,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
+	11, // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	11, // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	11, // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	8,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	7,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
+	40, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
+	40, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
+	41, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	42, // 11: longshore.internal.AddedPoint.lacks:type_name -> longshore.v1.MissingTables
+	29, // 12: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	30, // 13: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	14, // 14: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
 	1,  // 15: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	12, // 16: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	18, // 17: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	32, // 18: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	16, // 19: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	12, // 20: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
-	18, // 21: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	18, // 22: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	20, // 23: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	33, // 24: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	34, // 25: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	35, // 26: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
-	12, // 27: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	24, // 28: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	26, // 29: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	36, // 30: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	42, // 31: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	26, // 32: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	43, // 33: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	27, // 34: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	44, // 35: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	45, // 36: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	43, // 37: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	31, // 38: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	43, // 39: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	42, // 40: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	7,  // 41: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	30, // 42: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
-	19, // 43: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	37, // 44: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
-	15, // 45: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	18, // 46: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	17, // 47: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
-	14, // 48: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	23, // 49: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	14, // 50: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	21, // 51: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	20, // 52: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	21, // 53: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
-	22, // 54: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	25, // 55: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	21, // 56: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	13, // 16: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	19, // 17: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	33, // 18: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	17, // 19: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	13, // 20: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
+	19, // 21: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	19, // 22: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	21, // 23: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	34, // 24: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	35, // 25: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	36, // 26: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	13, // 27: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	25, // 28: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	27, // 29: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	37, // 30: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	43, // 31: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	27, // 32: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	44, // 33: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	28, // 34: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	45, // 35: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	46, // 36: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	44, // 37: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	32, // 38: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	44, // 39: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	43, // 40: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	8,  // 41: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	31, // 42: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	20, // 43: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	38, // 44: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	16, // 45: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	19, // 46: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	18, // 47: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	15, // 48: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	24, // 49: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	15, // 50: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	22, // 51: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	21, // 52: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	22, // 53: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	23, // 54: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	26, // 55: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	22, // 56: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
 	51, // [51:57] is the sub-list for method output_type
 	45, // [45:51] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
@@ -3368,7 +3475,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[10].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -3386,7 +3493,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,7 +11,7 @@ import (
 // A repository's points share objects, so damage to one counts against them all until something disproves it.
 //
 //   - A backup may miss an object. Any later point that has found all of its own is free of that.
-//   - A restore may fail to read a file. No search finds rot, so that takes a full point, or a restore that reads all of a point.
+//   - A restore or a prune may fail to read a file. No search finds rot, so that takes a full point, or a restore that reads all of a point.
 
 // DamageVersion is the cluster version from which backups record the objects that they miss.
 const DamageVersion = 7
@@ -41,40 +41,58 @@ func (c *Catalog) LastBackupsDamage() (_ *pb.JobRecord, damage string) {
 	return last, c.damageOf(last, c.failedReadings())
 }
 
+// keepRot remembers where a restore has found damage, before it is given another copy to go on from.
+func (c *Catalog) keepRot(job *pb.JobRecord) {
+	if c.header.Version >= DamageVersion && job.TablesFailed > 0 {
+		job.Rot = &pb.Rot{Urls: job.URLs(), Point: job.Point, Revision: c.header.Revision}
+	}
+}
+
+// A reading is a job that has found rot.
+type reading struct {
+	job *pb.JobRecord
+	*pb.Rot
+}
+
 // damageOf says what is known to be wrong with a job's [lastWhole] backup, given the [Catalog.failedReadings].
-func (c *Catalog) damageOf(job *pb.JobRecord, failed []*pb.JobRecord) string {
+func (c *Catalog) damageOf(job *pb.JobRecord, failed []reading) string {
 	if job.Backup.Damage != "" {
 		return job.Backup.Damage
 	}
-	url, point := job.Backup.Request.Url, lastWhole(job).Id
-	for _, restore := range failed {
-		if !slices.Contains(restore.URLs(), url) {
+	url, whole := job.Backup.Request.Url, lastWhole(job)
+	for _, found := range failed {
+		if !slices.Contains(found.Urls, url) {
 			continue
 		}
-		shares := bytes.Equal(restore.Digest, job.Digest)
-		if point != "" {
-			full := c.LastFullPoint(func(at, id string) bool { return at == url && id <= point })
-			shares = full <= restore.Point
+		shares := bytes.Equal(found.job.Digest, job.Digest)
+		if whole.Origin != "" {
+			shares = whole.Origin <= found.Point
+		} else if whole.Id != "" { // it is from before the catalog recorded origins
+			shares = c.LastFullPoint(func(at, id string) bool { return at == url && id <= whole.Id }) <= found.Point
 		}
 		if shares {
-			return fmt.Sprintf("job %s has found damaged files there", restore.Id)
+			return fmt.Sprintf("job %s has found damaged files there", found.job.Id)
 		}
 	}
 	return ""
 }
 
-// failedReadings returns the restores that have found damage, unless a later one has read all of that backup or a newer one.
-func (c *Catalog) failedReadings() (failed []*pb.JobRecord) {
-	for _, job := range c.Jobs() {
+// failedReadings returns the rot that jobs have found, unless a restore has since read all of that backup or a newer one.
+func (c *Catalog) failedReadings() (failed []reading) {
+	jobs := c.Jobs()
+	for _, job := range jobs {
 		if job.Request != nil && job.Standby == 0 && job.TablesFailed > 0 {
-			failed = append(failed, job)
-		} else if readsAll(job) {
-			failed = slices.DeleteFunc(failed, func(earlier *pb.JobRecord) bool {
-				return slices.Contains(earlier.URLs(), job.Request.Url) && earlier.Point <= job.Point
-			})
+			failed = append(failed, reading{job, &pb.Rot{Urls: job.URLs(), Point: job.Point}})
+		} else if job.Rot != nil && job.Standby == 0 {
+			failed = append(failed, reading{job, job.Rot})
 		}
 	}
-	return failed
+	return slices.DeleteFunc(failed, func(found reading) bool {
+		return slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool {
+			later := job.Number > found.job.Number && job.EndedRevision > found.Revision
+			return later && readsAll(job) && slices.Contains(found.Urls, job.Request.Url) && found.Point <= job.Point
+		})
+	})
 }
 
 // readsAll reports whether a job has read every file of a backup from one URL.

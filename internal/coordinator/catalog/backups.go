@@ -139,7 +139,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		commit := step.Commit
 		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
-		job.Point, b.AddedBytes = commit.Point, commit.AddedBytes
+		job.Point, b.AddedBytes, b.Origin = commit.Point, commit.AddedBytes, commit.Origin
 		if job.Outcome = (&pb.Outcome{Traffic: commit.Traffic}); b.Standing != nil {
 			c.noteChecks(b.Standing, commit)
 			noteLeftOut(job, commit.LeftOut)

@@ -21,7 +21,7 @@ func succeededCut(job *pb.JobRecord) *pb.AddedPoint {
 	if job.Backup == nil || job.State != pb.JobRecord_SUCCEEDED {
 		return nil
 	}
-	return &pb.AddedPoint{Id: job.Point, TimeMs: job.PlannedMs, CutRevision: job.Backup.CutRevision}
+	return &pb.AddedPoint{Id: job.Point, TimeMs: job.PlannedMs, CutRevision: job.Backup.CutRevision, Origin: job.Backup.Origin}
 }
 
 // LastBackup returns, of the backups that have stored every table that the cluster had, the one

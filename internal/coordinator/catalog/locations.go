@@ -32,6 +32,7 @@ func (c *Catalog) addLocations(cmd *pb.AddLocations) error {
 	}
 	urls, err := MergeLocations(cmd.Urls, job.URLs())
 	if err == nil {
+		c.keepRot(job)
 		job.Locations = urls
 	}
 	return err

@@ -60,6 +60,9 @@ func (c *Catalog) notePrune(cmd *pb.NotePrune) error {
 		return fmt.Errorf("a prune of job %d: %w", cmd.Job, ErrStale)
 	}
 	s.LastPrune = cmd.Prune
+	if job := c.backups[cmd.Job]; cmd.Damaged != "" {
+		job.Rot = &pb.Rot{Urls: []string{job.Backup.Request.Url}, Point: cmd.Damaged, Revision: c.header.Revision}
+	}
 	return nil
 }
 
@@ -72,6 +75,7 @@ func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
 	s.Points, s.Newest = s.Points+1, &pb.AddedPoint{
 		Id: job.Point, TimeMs: job.PlannedMs, Digest: digest[:], Tables: job.Tables, Files: job.Files, Bytes: job.Bytes,
 		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds, CutRevision: b.CutRevision, ShardsCompared: s.ShardsCompared,
+		Origin: b.Origin,
 	}
 	if c.header.Version >= baselineVersion {
 		s.Baseline = b.Cut

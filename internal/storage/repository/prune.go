@@ -39,6 +39,8 @@ type Pruned struct {
 	Outside []string
 	// Former are the points that stay only as the last of a former owner.
 	Former []string
+	// Damaged is the last point that could not replace others for its damage, if any.
+	Damaged string
 }
 
 // A pruner is one prune: first its choices, and then, in sweep.go, its deletions.
@@ -282,7 +284,9 @@ func (p *pruner) replace(ctx context.Context, id string, older []*backup.Point, 
 	}
 	if !isDamage(err) {
 		return err
-	} else if newest {
+	}
+	p.result.Damaged = id
+	if newest {
 		return fmt.Errorf("%w, so point %s cannot replace older ones and nothing was deleted; "+
 			"mend it with `longshore backups copy`, or add a point with `longshore backup --full`", err, id)
 	}

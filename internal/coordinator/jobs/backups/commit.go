@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -55,6 +56,9 @@ func (r *run) writeManifest(ctx context.Context, store objstore.RetryingStore) (
 	if err != nil {
 		return err
 	}
+	if r.Versions.InUse() < catalog.DamageVersion {
+		step.Origin = ""
+	}
 	if step.Traffic = r.work.tally.Traffic; r.standing != nil && r.present() != nil {
 		r.noteChecks(step)
 	}
@@ -90,7 +94,7 @@ func commitStep(b *backup.Backup, root []byte, pages string) *pb.StepBackup_Comm
 	sum, point := b.Summary, cmp.Or(b.Point, new(backup.Point))
 	return &pb.StepBackup_Commit{
 		Root: root, Pages: pages, Files: sum.Files, Bytes: sum.StoredBytes,
-		Totals: pb.TotalsOf(sum.Totals), Point: point.ID, AddedBytes: point.AddedBytes,
+		Totals: pb.TotalsOf(sum.Totals), Point: point.ID, AddedBytes: point.AddedBytes, Origin: b.Origin(),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -102,8 +103,12 @@ func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 			defer cancel()
 			_ = r.Await(unpaused, func(*health.View) bool { return r.record.Held })
 		})
+		note := &pb.NotePrune{Job: job.Number, Prune: report}
 		err := jobs.UseStore(unpaused, request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(job.Backup)}, func(store objstore.RetryingStore) error {
 			pruned, err := repository.Prune(unpaused, store, r.KeyFor(job.Backup.KeyId == ""), options)
+			if r.Versions.InUse() >= catalog.DamageVersion {
+				note.Damaged = pruned.Damaged
+			}
 			if err == nil {
 				report.PointsDeleted, report.BytesDeleted = int64(len(pruned.Points)), pruned.Bytes
 				report.PointsKept, report.PointsHeld = int64(pruned.Kept), int64(pruned.Held)
@@ -122,7 +127,7 @@ func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 			report.Failure, rest = pb.Sendable(err.Error()), max(rest, failedPruneRest)
 		}
 		if report.EndedUnixMs = time.Now().UnixMilli(); ctx.Err() == nil && !errors.Is(err, repository.ErrNotOwner) { // the next point says that
-			_ = r.Propose(&pb.Command{Kind: &pb.Command_NotePrune{NotePrune: &pb.NotePrune{Job: job.Number, Prune: report}}}) // or else it prunes again
+			_ = r.Propose(&pb.Command{Kind: &pb.Command_NotePrune{NotePrune: note}}) // or else it prunes again
 		}
 		parallel.Sleep(ctx, rest)
 	}
