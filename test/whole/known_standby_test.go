@@ -1,0 +1,76 @@
+package whole_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+// promoteWithin promotes a standby, and says what its job is doing if that takes longer than limit.
+func promoteWithin(c *whole.Cluster, limit time.Duration, id string, flags ...string) error {
+	if err := runWithin(c, limit, append([]string{"job", "promote", id}, flags...)...); err != nil {
+		return fmt.Errorf("%w; %w", err, describeJob(jobNamed(c, id)))
+	}
+	return nil
+}
+
+func TestAStandbyWithoutRoomForAPointOpensTheOneBefore(t *testing.T) {
+	if !whole.SlowDisks {
+		t.Skip("needs the flags of slowdisks.sh")
+	}
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		shrinkDisks(c, 100<<20, 83)
+		s.putMany("a", 100, 100<<10, true) // there is room to download these, and not to write them too
+		s.addPoint()
+		s.Machines().Each((*whole.Machine).Kill)
+		watchJob(c, "standby", time.Minute, func(job *api.Job) bool { return job.State == api.JobPaused || job.Phase == "patch" })
+		err := promoteWithin(c, 10*time.Second, "standby", "--now")
+		if err != nil {
+			err = fmt.Errorf("%w; a disk is at %d%%", err, slices.Max(diskPercents(c)))
+		}
+		knownbug.Expect(w, "A standby can fill its disks with half a point, and then cannot be promoted", `has not ended.* in phase patch: .*a disk is at (9\d|100)%`, err)
+		c.Run("get", "b", "key")
+	})
+}
+
+func TestAStandbyComparesAPointThoughALeaderCannotReachTheStore(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		leader := c.Machine(listShards(c)[0].Leader)
+		defer w.Network.Partition([]*whole.Host{leader.Host}, []*whole.Host{w.Store.Host})()
+		s.put("a", "key", "changed")
+		s.Run("freeze")
+		s.addPoint("--full") // which lists no changes
+		err := promoteWithin(c, 2*time.Minute, "standby")
+		knownbug.Expect(w, "One node that cannot reach the store can stop a standby", `has not ended.*cannot be compared with the point`, err)
+		holds(c, "", s.now)
+	})
+}
+
+func TestAFailbackIsPromotedBesideAStuckDisk(t *testing.T) {
+	if !whole.SlowDisks {
+		t.Skip("needs the flags of slowdisks.sh")
+	}
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		s.Run("freeze")
+		s.addPoint()
+		next := promoted(s, c, "standby")
+		next.put("a", "key", "later")
+		next.addPoint()
+		s.Run("restore", s.url, "--follow", "--replace", "--id", "back")
+		defer s.Nodes()[2].FreezeDisk()()
+		time.Sleep(10 * time.Second)
+		next.Run("freeze")
+		next.addPoint()
+		err := promoteWithin(s.Cluster, time.Minute, "back")
+		knownbug.Expect(w, "A stuck disk keeps the promotion of a failback from ending", `has not ended.*the job is running in phase promote: $`, err)
+		s.Run("put", "a", "key", "back")
+	})
+}
