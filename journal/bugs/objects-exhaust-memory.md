@@ -7,6 +7,7 @@ Nothing recovers from exhausted memory, so each kind of object needs a bound whe
 |---|---|---|
 | History entry | 32 MiB, and 65,536 terms and periods, since `{}` takes 40 times its text | Damaged, so its spare is read |
 | Prunes' notices | 128 MiB of memory for all together, about 800,000 names | They count as naming everything, so copies and take-overs wait for that prune |
+| A list of revocations | 400,000 fields, beside its 32 MiB. A second independent test took a leader to 1.5 GB with 3.3 million empty names | Damaged |
 | Root | 262,144 JSON objects, beside its 16 MiB. A slice page is named once | Invalid |
 | A list of tables, files, edits or slices | What is kept of it: 128 MiB, and 256 times its distinct pages' stored size | Invalid, naming the page |
 | An object that a copy reads or mends | Its extent's size, or a bundle's 256 MiB. After 16 MiB of a source's bundle, it asks for the byte past that limit | Damaged |

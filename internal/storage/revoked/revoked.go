@@ -23,8 +23,10 @@ import (
 const (
 	// maxBytes bounds a list, both stored and decompressed.
 	maxBytes = 32 << 20
-	purpose  = "revocations"
-	maxGap   = 3
+	// maxFields bounds a list's memory. A name has three, so it is room for six authorities with as many names as a cluster may revoke.
+	maxFields = 400_000
+	purpose   = "revocations"
+	maxGap    = 3
 )
 
 // ErrDamaged means that the newest list cannot be decoded.
@@ -157,7 +159,9 @@ func decode(stored []byte, key *backup.Key) (list List, _ error) {
 		return nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(r, maxBytes))
-	if err == nil {
+	if err == nil && bytes.Count(text, []byte(":")) > maxFields {
+		return nil, fmt.Errorf("it has over %d fields", maxFields)
+	} else if err == nil {
 		err = json.Unmarshal(text, &list)
 	}
 	return list, err
