@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -28,6 +29,7 @@ const (
 // Splitter chooses a job's shards. Its memory grows with tables and shards,
 // never with files.
 type Splitter struct {
+	edges, edgeBytes int // within tables
 	limits
 	first   limits // for the tables that are wanted first
 	bound   int64  // the operator's limit; limits.size may be lower
@@ -102,6 +104,7 @@ func (s *Splitter) Add(table int, f File) {
 		s.divider.extend(item) // no shard's edge may divide a key group
 	} else if s.divider.add(item) {
 		piece.EndKey = separator(s.lastKey, f.FirstKey)
+		s.edges, s.edgeBytes = s.edges+1, s.edgeBytes+len(piece.EndKey)
 		s.current = append(s.current, Shard{
 			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey,
 		})
@@ -111,6 +114,21 @@ func (s *Splitter) Add(table int, f File) {
 	piece.Stored += f.Stored
 	piece.Logical += f.Logical
 	s.lastKey = f.LastKey
+}
+
+// The leader holds a whole plan in memory, and a small manifest can claim any number of large files with long keys.
+const maxEdges, maxEdgeBytes = 1 << 21, 128 << 20
+
+// ErrTooLarge refuses a plan past those limits.
+var ErrTooLarge = fmt.Errorf("the plan would split tables over %d times, or at over %d MiB of keys; "+
+	"pass a larger --shard-size, or restore fewer tables at once", maxEdges, maxEdgeBytes>>20)
+
+// Check returns ErrTooLarge once the files that have been added make the plan so.
+func (s *Splitter) Check() error {
+	if s.edges > maxEdges || s.edgeBytes > maxEdgeBytes {
+		return ErrTooLarge
+	}
+	return nil
 }
 
 func (s *Splitter) limitsFor(g group) limits {

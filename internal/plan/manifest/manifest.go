@@ -119,7 +119,10 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 		}
 	}
 	if m.Split, err = m.split(ctx, b, tables, plan.NewSplitter(sizes, r.Split)); err != nil {
-		return nil, errors.Join(pageError{err}, m.Close())
+		if !errors.Is(err, plan.ErrTooLarge) {
+			err = pageError{err}
+		}
+		return nil, errors.Join(err, m.Close())
 	}
 	m.Tables = make([]backup.Table, len(tables))
 	for position, table := range m.Split.Order {
@@ -173,6 +176,9 @@ func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.
 		share := func(total int64) int64 { return (total + position) / t.Files } // a table's slices count as spread evenly over its files
 		stored, logical := f.StoredBytes()+share(t.Slices.StoredBytes), int64(f.Bytes)+share(max(int64(t.Slices.Delta.Bytes), 0))
 		splitter.Add(table, plan.File{Stored: stored, Logical: logical, FirstKey: f.FirstKey, LastKey: f.LastKey})
+		if err := splitter.Check(); err != nil {
+			return err
+		}
 		m.Sample.Add(f.Name, f.Size)
 		if m.spool == nil {
 			return nil
