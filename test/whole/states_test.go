@@ -297,6 +297,14 @@ func TestAWaitSucceedsOnceWhatACancelLeftOutIsThere(t *testing.T) {
 			fails(c, 1, `"acme/t" is missing`, "table", "wait", "acme/*")
 			createHeld(c)
 		},
+		"and not when the rest is rolled back": func(c *whole.Cluster) {
+			for _, pause := range []string{"30s", "0s"} {
+				c.Run("put", "acme/first", "k", "bad")
+				c.Run("restore", c.Store.URL("tenant"), "--tables", "acme/first", "--replace", "--max-pause", pause, "--id", "back-"+pause)
+				fails(c, 1, `"acme/t" is missing`, "table", "wait", "acme/*")
+			}
+			createHeld(c)
+		},
 		"or once all of that restore is dropped": func(c *whole.Cluster) {
 			c.Run("table", "create", "acme/other")
 			c.Run("table", "drop", "acme/first", "--yes")

@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/google/btree"
@@ -12,7 +14,7 @@ import (
 
 // A cancelled restore may leave a part of a backup open that could pass for the whole. So the catalog remembers the names that
 // the job never opened, under the job that opened the part: itself, or an earlier one of the same backup and prefix. It forgets
-// a name when a table opens under it, and all of them when each table of that part has been dropped, renamed or replaced.
+// a name when a table opens under it, and all of them when no table of that backup is left under its name.
 
 // remembersUnopened is the cluster version from which it does.
 const remembersUnopened = 7
@@ -20,7 +22,7 @@ const remembersUnopened = 7
 // unopenedNames holds those names. Its records never change.
 type unopenedNames struct {
 	byName *btree.BTreeG[*pb.UnopenedName]
-	// firstTables has, for each job that opened such a part, an id below which it has no table left.
+	// firstTables has, for each job that opened such a part, the id at which to look for one of its tables first.
 	firstTables map[uint64]uint64
 }
 
@@ -63,7 +65,7 @@ func (c *Catalog) UnopenedPrefixes() (prefixes []string) {
 		return nil
 	}
 	for _, job := range c.Jobs() {
-		if job.Request == nil || Verifies(job) || job.Following != nil || job.Standby != 0 {
+		if !opensOwnTables(job) {
 			continue
 		}
 		_, leftNames := c.unopened.firstTables[job.Number]
@@ -76,18 +78,29 @@ func (c *Catalog) UnopenedPrefixes() (prefixes []string) {
 	return prefixes
 }
 
-// openedPart returns the latest job that has opened tables of a job's backup under its prefix, or nil.
-func (c *Catalog) openedPart(job *pb.JobRecord) *pb.JobRecord {
-	restores := func(j *pb.JobRecord) bool {
-		return j.Request != nil && !Verifies(j) && j.Following == nil && j.Standby == 0
-	}
-	if c.Version() < remembersUnopened || !restores(job) {
+// opensOwnTables reports whether a job is a restore that opens tables by itself. job may be nil.
+func opensOwnTables(job *pb.JobRecord) bool {
+	return job.GetRequest() != nil && !Verifies(job) && job.Following == nil && job.Standby == 0
+}
+
+// ofSameBackup returns, from the latest, the jobs that have opened tables of a job's backup under its prefix. job may be nil.
+func (c *Catalog) ofSameBackup(job *pb.JobRecord) (jobs []*pb.JobRecord) {
+	if c.Version() < remembersUnopened || !opensOwnTables(job) {
 		return nil
 	}
 	for _, other := range slices.Backward(c.Jobs()) {
-		if restores(other) && other.TablesDone > 0 && other.Request.Prefix == job.Request.Prefix && bytes.Equal(other.Digest, job.Digest) {
-			return other
+		opened := other.TablesDone+other.Rewind.GetTablesDone() > 0
+		if opened && opensOwnTables(other) && other.Request.Prefix == job.Request.Prefix && bytes.Equal(other.Digest, job.Digest) {
+			jobs = append(jobs, other)
 		}
+	}
+	return jobs
+}
+
+// openedPart returns the latest of those, or nil.
+func (c *Catalog) openedPart(job *pb.JobRecord) *pb.JobRecord {
+	if jobs := c.ofSameBackup(job); len(jobs) > 0 {
+		return jobs[0]
 	}
 	return nil
 }
@@ -99,16 +112,27 @@ func (c *Catalog) noteUnopened(part *pb.JobRecord, t *pb.TableRecord) {
 	}
 }
 
-// reviewUnopened forgets the names of the parts that are gone.
+// reviewUnopened passes on the names of each job that has no table left, to another of its backup that has. With none, it forgets them.
 func (c *Catalog) reviewUnopened() {
-	for job, first := range c.unopened.firstTables {
-		if t := c.firstAsRestored(job, first); t != nil {
+	if len(c.unopened.firstTables) == 0 {
+		return
+	}
+	for _, job := range slices.Sorted(maps.Keys(c.unopened.firstTables)) {
+		t := c.firstAsRestored(job, c.unopened.firstTables[job])
+		if t == nil {
+			t = c.firstAsRestored(job, 0) // a rollback's tables have any ids
+		}
+		if t != nil {
 			c.unopened.firstTables[job] = t.Id
 			continue
 		}
 		delete(c.unopened.firstTables, job)
+		others := c.ofSameBackup(c.jobs[job])
+		heir := slices.IndexFunc(others, func(other *pb.JobRecord) bool { return c.firstAsRestored(other.Number, 0) != nil })
 		for n := range c.unopened.clone().all {
-			if n.Job == job {
+			if n.Job == job && heir >= 0 {
+				c.unopened.add(&pb.UnopenedName{Name: n.Name, Job: others[heir].Number})
+			} else if n.Job == job {
 				c.unopened.remove(n.Name)
 				c.nameChanged(n.Name)
 			}
@@ -116,10 +140,10 @@ func (c *Catalog) reviewUnopened() {
 	}
 }
 
-// firstAsRestored returns a job's first table, from an id on, that has not been renamed or replaced; or nil.
+// firstAsRestored returns a job's first table, from an id on, that still has the name which the job gave it; or nil.
 func (c *Catalog) firstAsRestored(job, from uint64) *pb.TableRecord {
 	for t := range c.tables.from(from) {
-		if t.Job == job && t.Version == 0 {
+		if t.Job == job && t.Name == cmp.Or(t.RestoredName, t.Name) {
 			return t
 		}
 	}
