@@ -35,7 +35,7 @@ func TestASavedEntryOfTheCatalogGivesItsSavedCheckpoint(t *testing.T) {
 		return c
 	}
 	checkNewAndSaved(t, "catalog-entry", func(dir string) {
-		records := []*pb.Record{{Kind: &pb.Record_Header{Header: &pb.Header{Cluster: 1, Lineage: 1, Revision: 10, Version: version.Newest, LastShard: split, LastJob: unchecked, LastReplica: 6}}}}
+		records := []*pb.Record{{Kind: &pb.Record_Header{Header: &pb.Header{Cluster: 1, Lineage: 1, Revision: 10, Version: 6, LastShard: split, LastJob: unchecked, LastReplica: 6}}}}
 		for _, name := range newNodes {
 			records = append(records, &pb.Record{Kind: &pb.Record_Node{Node: &pb.NodeRecord{Name: name}}})
 		}

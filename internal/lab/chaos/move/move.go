@@ -202,7 +202,32 @@ func (m *Move) Reverse(ctx context.Context, revive func() error) error {
 	if err != nil {
 		return fmt.Errorf("cancel the old cluster's jobs: %w", err)
 	}
-	return m.follow(ctx, &api.RestoreRequest{Replace: true, DiscardWrites: lost})
+	if err := m.follow(ctx, &api.RestoreRequest{Replace: true, DiscardWrites: lost}); err != nil || !lost {
+		return err
+	}
+	return m.dropLeftovers(ctx)
+}
+
+// dropLeftovers drops the tables that a lost cluster made after its last point, as an operator would once the standby has
+// named them. One that stays unnamed, or stays after a planned move, fails the move when its name is next used.
+func (m *Move) dropLeftovers(ctx context.Context) error {
+	job, err := m.new.await(ctx, standbyID, hasPoint)
+	if err != nil {
+		return err
+	}
+	for _, warning := range job.Warnings {
+		_, list, found := strings.Cut(warning, "they are not known to be the repository's: ")
+		if !found {
+			continue
+		}
+		for name := range strings.SplitSeq(list, ", ") {
+			r := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Name: name, Token: rand.Uint64()}
+			if err := workload.RetryCommand(ctx, &r.Token, func() error { _, err := m.new.admin.ChangeTable(ctx, r); return err }); err != nil {
+				return fmt.Errorf("drop the leftover %s: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // Close stops whatever still runs.

@@ -141,8 +141,10 @@ func names(tables []*table) (list []string) {
 func RetryCommand(ctx context.Context, token *uint64, try func() error) error {
 	return Retry(ctx, func() error {
 		err := try()
-		if api.ReasonOf(err) == api.Reason_REASON_REFUSED {
+		switch api.ReasonOf(err) {
+		case api.Reason_REASON_REFUSED, api.Reason_REASON_GAVE_UP, api.Reason_REASON_FROZEN, api.Reason_REASON_BEING_RESTORED:
 			*token = rand.Uint64()
+		default:
 		}
 		return err
 	})
