@@ -25,4 +25,5 @@ In each case the bad input has the same bytes, names and answers as a sound one.
 - **Parquet without page checksums.** A changed bit in a plain value, between its page's least and greatest, gives exactly the file that the writer makes of the changed table. No footer has a checksum, so a lost annotation gives the file of a column without one.
 - **A partition whose table's log may be neither listed nor read.** A store gives the same denial whether a log is there or not, and the data files are plain Parquet. Refusing on a denial would refuse everyone whose rights end at their own prefix.
   An Iceberg table that a catalog keeps has no object with a known name, so there a denied listing is enough.
+- **A failed job that overwrote every file under an old `_SUCCESS`.** Its times are those of a copy that wrote the marker first.
 - **A failed append, in a copy that did not keep times.** It has the files of two jobs and a marker, as a finished append of fewer rows has.

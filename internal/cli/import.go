@@ -76,7 +76,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 	flags.StringVar(&options.Table, "table", "", "`table` that receives the records")
 	flags.StringArrayVar(&options.Columns.Key, "key", nil, "`column` or field of each record's key, perhaps with :number or :text (repeatable)")
 	flags.StringVar(&options.Columns.Value, "value", "", "`column` or field that holds its value (default: the whole record as JSON)")
-	flags.StringVar((*string)(&options.Columns.Quoting), "quoting", "", "`form` of the cells: csv, csv-null, padded, spark, backslash or none (default: refuse a row that reads in two ways)")
+	flags.StringVar((*string)(&options.Columns.Quoting), "quoting", "", "`form` of the cells: csv, csv-null, padded, spark, mysql-csv, backslash or none (default: refuse a row that reads in two ways)")
 	flags.StringVar(&c.onDuplicate, "on-duplicate", "fail", "`rule` for a repeated key: fail, or keep the first or last")
 	flags.StringVar(&options.BadRows, "bad-rows", "", "new `file` or URL in which to set bad rows aside, instead of failing")
 	flags.IntVar(&options.MaxBadRows, "max-bad-rows", importer.DefaultBadRows, "with --bad-rows, fail if there are more than this `number`")
@@ -220,7 +220,7 @@ func checkRecordFlags(command *cobra.Command, o importer.Options) error {
 	case o.Table == "" || len(o.Columns.Key) == 0:
 		return usagef("records need both --table and --key")
 	case given("quoting") && !slices.Contains(records.Quotings, o.Columns.Quoting):
-		return usagef("--quoting must be csv, csv-null, padded, spark, backslash or none")
+		return usagef("--quoting must be csv, csv-null, padded, spark, mysql-csv, backslash or none")
 	}
 	if err := backup.CheckTableName(o.Table); err != nil {
 		return usagef("--table: %w", err)

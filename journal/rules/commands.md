@@ -10,6 +10,17 @@ Each rule is followed by the bugs that taught it.
   - [`--bad-rows` set 49,998 rows aside as one](../bugs/many-rows-set-aside-as-one.md)
   - [`import` left out objects with two slashes in their names](../bugs/import-skips-odd-names.md)
   - [`import` mixed two versions of a file](../bugs/import-mixes-versions.md)
+  - [`--bad-rows` set a hole aside as one row](../bugs/hole-set-aside-as-one-row.md)
+  - [Two joined exports passed without the piece between them](../bugs/joined-exports-lose-a-piece.md)
+  - [`import` took a range of a replaced object](../bugs/import-takes-a-stale-range.md)
+  - [`import` dropped an empty row whose folder gave its key](../bugs/import-drops-a-partitions-empty-row.md)
+  - [`import` misread MySQL's CSV](../bugs/import-misreads-mysqls-csv.md)
+  - [`import` cut a cell at a CR between commas](../bugs/import-cuts-a-cell-at-a-cr.md)
+  - [`import` took a file that was cut at an escaped line break](../bugs/import-takes-a-cut-at-an-escape.md)
+  - [`import` missed a file that a commit lists](../bugs/import-misses-a-committed-file.md)
+  - [An object inside a broken record became a row](../bugs/nested-object-becomes-a-row.md)
+  - [A folder's name hid the key's column](../bugs/folder-hides-the-key-column.md)
+  - [An old `_SUCCESS` vouched for later files](../bugs/old-marker-vouches-for-later-files.md)
 - **No flag is dropped in silence.** Declare its rules in its help, as `internal/cli/flags.go` describes.
   - [A second `--key` was ignored, and rows were lost](../bugs/second-flag-is-dropped.md)
 - **Read paths and URLs as other tools do.** Whatever one command prints, another must accept.

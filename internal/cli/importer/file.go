@@ -67,12 +67,14 @@ func watchFile(in io.Reader) (check func() error) {
 // An object is a file in a bucket.
 type object struct {
 	store objstore.RetryingStore
-	name  string
-	size  int64 // as it was listed; negative if the store does not say
+	// pinned is the store for its contents, which come in many answers that must all be of one version.
+	pinned objstore.RetryingStore
+	name   string
+	size   int64 // as it was listed; negative if the store does not say
 }
 
 func (o object) open(ctx context.Context) (io.ReadCloser, error) {
-	body, err := o.store.Get(ctx, o.name)
+	body, err := o.pinned.Get(ctx, o.name)
 	if err != nil || o.size < 0 {
 		return body, err
 	}
@@ -113,7 +115,7 @@ func (o object) stat(ctx context.Context) (objstore.Entry, error) {
 }
 
 func (o object) readAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	body, err := o.store.GetRange(ctx, o.name, offset, int64(len(p)))
+	body, err := o.pinned.GetRange(ctx, o.name, offset, int64(len(p)))
 	if err != nil {
 		return 0, err
 	}

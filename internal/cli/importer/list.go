@@ -224,7 +224,11 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 	root := bucket.Scheme + "://" + bucket.Host
 	input := func(name string, e objstore.Entry) Input {
 		place := root + "/" + name
-		return Input{Name: place, file: object{store, name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
+		served := e.ETag
+		if bucket.Scheme == "gs" { // it does not promise that a download has the listed ETag
+			served = ""
+		}
+		return Input{Name: place, file: object{store, store.Pinned(served), name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {

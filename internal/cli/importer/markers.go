@@ -14,6 +14,7 @@ var jobID = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
 //
 // A job that appends leaves the last job's marker in place until it succeeds. So if one job's files are all as old as the
 // marker, it vouches for no later file of another. Lateness alone shows nothing, since a copy may write the marker first.
+// Of the files whose names show no job, those from before the marker count as one, and the rest as another.
 func markedFiles(entries, files []objstore.Entry) (names []string) {
 	markers := map[string]int64{} // by folder, when each was written
 	for _, e := range entries {
@@ -29,6 +30,9 @@ func markedFiles(entries, files []objstore.Entry) (names []string) {
 			folder = path.Dir(folder)
 			if written, marked := markers[folder]; marked {
 				j := job{folder, jobID.FindString(path.Base(e.Name))}
+				if j.id == "" && e.Written < written {
+					j.id = "earlier"
+				}
 				jobs[j] = append(jobs[j], e)
 				late[j] = late[j] || e.Written > written
 				break

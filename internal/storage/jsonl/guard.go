@@ -2,6 +2,7 @@ package jsonl
 
 import (
 	"bytes"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -27,7 +28,8 @@ type Guard struct {
 	pending []byte
 	opened  bool
 	lines   int64
-	most    int // bytes in one write
+	first   uint32 // the checksum of the first line, which gives the id
+	most    int    // bytes in one write
 }
 
 // NewGuard returns a Guard of out.
@@ -65,12 +67,16 @@ func (g *Guard) Write(p []byte) (int, error) {
 
 // add takes more of the lines, and marks the first once a second has begun.
 func (g *Guard) add(p []byte) {
+	if g.lines == 0 {
+		line, _, _ := bytes.Cut(p, []byte("\n"))
+		g.first = crc32.Update(g.first, crc32.IEEETable, line)
+	}
 	g.lines += int64(bytes.Count(p, []byte("\n")))
 	if g.pending = append(g.pending, p...); g.opened {
 		return
 	}
 	if end := bytes.IndexByte(g.pending, '\n') + 1; end >= held && end < len(g.pending) {
-		g.pending, g.opened = slices.Insert(g.pending, end-held, []byte(openingMark)...), true
+		g.pending, g.opened = slices.Insert(g.pending, end-held, numbered(openingMark, 0, uint16(g.first))...), true
 	}
 }
 
@@ -92,7 +98,7 @@ func (g *Guard) Finish(cause error) error {
 		return cause
 	}
 	if g.opened {
-		g.pending = slices.Insert(g.pending, len(g.pending)-held, []byte(closingFor(g.lines))...)
+		g.pending = slices.Insert(g.pending, len(g.pending)-held, numbered(closingMark, g.lines, uint16(g.first))...)
 	}
 	_, err := g.out.Write(g.pending)
 	return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,7 +20,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func ignore(Record) error { return nil }
 
 func unmarked(text []byte) []byte {
-	return bytes.Replace(bytes.Replace(text, []byte(closingFor(int64(bytes.Count(text, []byte("\n"))))), nil, 1), []byte(openingMark), nil, 1)
+	return regexp.MustCompile(`[ \t]*\t}\n`).ReplaceAll(text, []byte("}\n"))
 }
 
 // An export may be killed between any two writes.
@@ -137,5 +138,34 @@ func TestACancelEndsTheWaitForIdleInput(t *testing.T) {
 	cancel()
 	if err := ReadAhead(ctx, idle, nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestJoinedExportsWithoutTheirBoundaryAreRefused(t *testing.T) {
+	lines := slices.Collect(bytes.Lines(slices.Concat(guarded(t, 9, nil), guarded(t, 9, nil))))
+	for lost := 1; lost < 9; lost++ {
+		text := bytes.Join(slices.Concat(lines[:9-lost], lines[9+lost:]), nil)
+		if err := Read(bytes.NewReader(text), ignore); !errors.Is(err, ErrCut) {
+			t.Errorf("without %d lines of each, got %v", lost, err)
+		}
+	}
+}
+
+func TestOneExportsStartAndAnothersEndAreNoExport(t *testing.T) {
+	export := func(table string) []string {
+		var out strings.Builder
+		guard := NewGuard(&out)
+		_, err := guard.Write([]byte(strings.Repeat(`{"table":"`+table+`"}`+"\n", 4)))
+		if err = guard.Finish(err); err != nil {
+			t.Fatal(err)
+		}
+		return slices.Collect(strings.Lines(out.String()))
+	}
+	a, b := export("a"), export("b")
+	if err := Read(strings.NewReader(strings.Join(slices.Concat(a[:2], b[2:]), "")), ignore); !errors.Is(err, ErrCut) {
+		t.Errorf("got %v", err)
+	}
+	if err := Read(strings.NewReader(strings.Join(slices.Concat(b[2:], a, b[:2]), "")), ignore); err != nil {
+		t.Errorf("all their lines gave %v", err)
 	}
 }

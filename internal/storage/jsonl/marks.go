@@ -9,11 +9,13 @@ import (
 )
 
 // The marks stand before the closing brace of an export's first and last line. To JSON they are white space, and no string
-// can hold them, since it would have to escape the tabs. Before the closing mark stands the number of lines, in binary,
-// with a tab for 1 and a space for 0. Exports of earlier releases lack that.
+// can hold them, since it would have to escape the tabs. Before each stands a number in binary, with a tab for 1 and a space for 0.
+// Its low bits are the export's id, which tells whose mark it is. The closing mark's other bits count the lines.
+// Exports of earlier releases lack the numbers.
 const (
 	openingMark = "\t \t"
 	closingMark = " \t\t"
+	idBits      = 16
 )
 
 // ErrCut means that the input lacks lines of a [Guard]'s output.
@@ -25,18 +27,27 @@ var (
 	fromBlanks = strings.NewReplacer(" ", "0", "\t", "1")
 )
 
-// closingFor returns the white space that ends an export of so many lines.
-func closingFor(lines int64) string {
-	return toBlanks.Replace(strconv.FormatInt(lines, 2)) + closingMark
+// numbered returns a mark with its number.
+func numbered(mark string, lines int64, id uint16) []byte {
+	return []byte(toBlanks.Replace(strconv.FormatInt(lines<<idBits|int64(id), 2)) + mark)
+}
+
+// cutMark reports whether a record has a mark, and returns the parts of its number, which are zero if it has none.
+func cutMark(record []byte, mark string) (lines int64, id uint16, found bool) {
+	text, found := bytes.CutSuffix(record, []byte(mark+"}"))
+	digits := text[len(bytes.TrimRight(text, " \t")):]
+	number, _ := strconv.ParseInt(fromBlanks.Replace(string(digits)), 2, 64)
+	return number >> idBits, uint16(number), found
 }
 
 // Marks follows the marks of the exports in an input. Whole exports may be joined, with other lines around them, or sorted together.
 type Marks struct {
-	records int64
-	open    int64 // opening marks less closing ones
-	before  int64 // the records before the last opening mark
-	stated  int64 // the lines that all closing marks count
-	lacking int64 // of those, the ones that were not between their marks
+	records   int64
+	open      int64  // opening marks less closing ones
+	ids       uint16 // the same for the sums of their ids
+	before    int64  // the records before the last opening mark
+	stated    int64  // the lines that all closing marks count
+	misplaced bool   // a closing mark was not as far from the last opening mark as it says
 }
 
 // Add takes the next record, or a blank line.
@@ -51,28 +62,28 @@ func (m *Marks) Add(record []byte) {
 	if len(record) < held || record[len(record)-held] != '\t' {
 		return
 	}
-	if bytes.HasSuffix(record, []byte(openingMark+"}")) {
+	if _, id, found := cutMark(record, openingMark); found {
+		m.ids += id
 		m.open++
 		m.before = m.records - 1
-	} else if text, found := bytes.CutSuffix(record, []byte(closingMark+"}")); found {
-		digits := text[len(bytes.TrimRight(text, " \t")):]
-		lines, _ := strconv.ParseInt(fromBlanks.Replace(string(digits)), 2, 48) // zero if there are none
+	} else if lines, id, found := cutMark(record, closingMark); found {
+		m.ids -= id
 		m.open--
 		m.stated += lines
-		m.lacking += max(lines-(m.records-m.before), 0)
+		m.misplaced = m.misplaced || lines > 0 && lines != m.records-m.before
 	}
 }
 
-// CheckWhole returns [ErrCut] unless every export has both its marks and its lines between them. Lines may be
+// CheckWhole returns [ErrCut] unless every export has both its marks and only its lines between them. Lines may be
 // anywhere, as after sorting, if the input has just as many as the exports count.
 func (m *Marks) CheckWhole() error {
 	switch {
-	case m.open != 0:
+	case m.open != 0 || m.ids != 0:
 		return ErrCut
 	case m.records < m.stated:
 		return fmt.Errorf("the input has %d of %d lines: %w", m.records, m.stated, ErrCut)
-	case m.records > m.stated && m.lacking > 0:
-		return ErrCut
+	case m.records > m.stated && m.misplaced:
+		return fmt.Errorf("either lines were added inside an export, or %w", ErrCut)
 	}
 	return nil
 }

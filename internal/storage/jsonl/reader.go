@@ -22,6 +22,10 @@ const (
 	byteOrderMark = "\ufeff"
 )
 
+// ErrHole means that text has zero bytes where records may have been.
+var ErrHole = errors.New("the line has a run of zero bytes, as a power cut or an unfinished download leaves in place of rows; " +
+	"copy the file again, or if they are data, write it as JSON or Parquet")
+
 // A LineError is a mistake in the input.
 type LineError struct {
 	Line int64 // counted from 1
@@ -34,8 +38,12 @@ func (e *LineError) Unwrap() error { return e.Err }
 // A SetAside takes a bad record, with its line and its text. It returns nil if reading may go on without that record.
 type SetAside func(line int64, text []byte, cause error) error
 
-// Try returns a [*LineError] unless the record is set aside. A line that shows the whole input to be wrong never is.
+// Try returns a [*LineError] unless the record is set aside. A line that shows the whole input to be wrong never is,
+// nor is one with a run of zero bytes, which may stand where any number of records were.
 func (s SetAside) Try(line int64, text []byte, cause error) error {
+	if s != nil && bytes.Contains(text, []byte("\x00\x00\x00\x00")) {
+		return &LineError{line, ErrHole}
+	}
 	if s != nil && !errors.Is(cause, ErrDeletion) && !errors.Is(cause, errExportFailed) {
 		if cause = s(line, text, cause); cause == nil {
 			return nil

@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -311,10 +310,9 @@ func (r *resumingReader) open() error {
 	}
 }
 
-// replacedBy reports whether an answer is of another version than the bytes so far. A gateway may drop or weaken an ETag.
+// replacedBy reports whether an answer is of another version than the bytes so far.
 func (r *resumingReader) replacedBy(object Object) bool {
-	bare := func(etag string) string { return strings.Trim(strings.TrimPrefix(etag, "W/"), `"`) }
-	return r.size != UnknownSize && object.Size != r.size || r.etag != "" && object.ETag != "" && bare(object.ETag) != bare(r.etag)
+	return r.size != UnknownSize && object.Size != r.size || etagsDiffer(object.ETag, r.etag)
 }
 
 func (r *resumingReader) Read(p []byte) (int, error) {

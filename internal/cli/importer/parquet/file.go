@@ -60,7 +60,10 @@ func Open(source io.ReaderAt, size int64, columns records.Columns, partitions []
 	if f.footer.NumRows == 0 { // a writer may not have known the types of an empty part
 		return f, nil
 	}
-	root := parseSchema(&f.footer, partitions)
+	root, own := parseSchema(&f.footer, partitions)
+	if err := columns.CheckUnambiguous(root.names, own); err != nil {
+		return nil, err
+	}
 	if err := f.choose(root, columns); err != nil {
 		return nil, err
 	}

@@ -64,16 +64,17 @@ type schemaParser struct {
 // levels counts the optional and repeated fields on a path, and the repeated ones.
 type levels struct{ definition, repetition byte }
 
-// parseSchema returns the struct that is a row, with the partitions that it lacks as its last fields.
-func parseSchema(footer *footer, partitions []records.Partition) *node {
+// parseSchema returns the struct that is a row, with the partitions that it lacks as its last fields, and the number of its own.
+func parseSchema(footer *footer, partitions []records.Partition) (root *node, own int) {
 	p := &schemaParser{rest: footer.Schema, julian: hasJulianDates(footer)}
-	root := p.parseStruct(p.take(), "", levels{})
+	root = p.parseStruct(p.take(), "", levels{})
+	own = len(root.names)
 	for _, partition := range partitions {
 		if !slices.Contains(root.names, partition.Name) {
 			root.addField(partition.Name, &node{kind: partitionNode, partition: partition, scalar: textScalar})
 		}
 	}
-	return root
+	return root, own
 }
 
 // hasJulianDates reports whether Spark wrote the file with its old calendar, which other programs do not share.

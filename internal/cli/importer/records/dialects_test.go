@@ -51,6 +51,9 @@ var dialects = []dialect{
 		}
 		return cell
 	}},
+	{name: "MySQL's CSV", quoting: MySQLCSV, separators: ",;\t", lineEnd: "\n", null: `\N`, write: func(cell, _ string) string {
+		return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", "\\\n", "\x00", `\0`).Replace(cell) + `"`
+	}},
 }
 
 // table returns a file of random cells, and the cells of each row. Few kinds of character meet in one file, so that many need no flag.
@@ -157,5 +160,22 @@ func TestASingleColumnIsCSVOnlyByItsName(t *testing.T) {
 		if got, err := read(strings.NewReader(text), "", ""); !strings.Contains(fmt.Sprint(err), "--quoting") {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
+	}
+}
+
+func TestAFileThatEndsWithAnEscapedLineBreakIsCutShort(t *testing.T) {
+	if got, err := readValues("id\tv\n1\tab\\\n", Backslash); !strings.Contains(fmt.Sprint(err), "cut short") {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestALoneCROutsideQuotesIsRefusedBetweenCommas(t *testing.T) {
+	for _, text := range []string{"id,v\n1,a\rb\n", "id,v\r\n1,a\rb,c\r\n", "id,v\n1,a\n\r2,b\n"} {
+		if got, err := readColumn(text, "v", Unstated); !strings.Contains(fmt.Sprint(err), "has a CR") {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	if got, err := readValues("id,v\n1,\"a\rb\"\r\n2,c\n", Unstated); err != nil || !slices.Equal(got, []string{"a\rb", "c"}) {
+		t.Errorf("a quoted CR and mixed line ends gave %q, %v", got, err)
 	}
 }

@@ -20,10 +20,14 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 	decoder := jsontext.NewDecoder(lines)
 	parser := newObjectParser(request, encoding)
 	var marks jsonl.Marks
-	var lastLine int64 // of the last record
+	var lastLine int64   // of the last record
+	var brokenLine int64 // of the last record that was set aside for bad JSON
 	for told := false; ; {
 		object, err := nextRecord(decoder)
 		if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+			if brokenLine > 0 && lines.continuesAt(decoder.InputOffset()) {
+				return lineError(brokenLine, fmt.Errorf("the record has bad JSON and may go on past line %d, so it is not set aside", lastLine))
+			}
 			line, cause := lines.lineAfter(decoder.InputOffset()), errors.New("the JSON is cut short")
 			if !errors.Is(err, io.ErrUnexpectedEOF) {
 				cause = fmt.Errorf("the record has bad JSON, on line %d: %w", lines.peekLine(syntax.ByteOffset), syntax.Err)
@@ -34,6 +38,7 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 			if err := lines.setAsideRecord(request.SetAside, cause); err != nil {
 				return err
 			}
+			brokenLine = line
 			decoder.Reset(lines)
 			continue
 		}
@@ -156,6 +161,12 @@ func (c *lineCounter) firstLine() ([]byte, error) {
 			return c.pending.Bytes(), nil
 		}
 	}
+}
+
+// continuesAt reports whether the text at offset is the rest of an object or array. What came before it was then no record, but a part of one.
+func (c *lineCounter) continuesAt(offset int64) bool {
+	rest := bytes.TrimLeft(c.pending.Bytes()[max(offset-c.offset, 0):], " \t\r\n")
+	return len(rest) > 0 && strings.IndexByte(",]}", rest[0]) >= 0
 }
 
 // lineAfter returns the line on which the first record after offset begins, if one does.
