@@ -26,12 +26,12 @@ import (
 // The fields that wrap a compressed entry.
 var compressions = map[protowire.Number]string{9998: "Zstandard", 9997: "S2"}
 
-// What a new set must hold of format 6, by where it is. Only a saved one needs those of fullFields.
+// What a new set must hold of formats 6 and 7, by where it is. Only a saved one needs those of fullFields.
 var (
 	everyFields = map[string]string{
 		"the catalog's log": "Zstandard Command.note_locks Command.open_standby StepStandby.close_patch ApplyPoint.files StepRewind.open StepRewind.commit " +
 			"RestoreRequest.start Taken.previous Taken.revision StepRewind.checked",
-		"the checkpoint": "Header.original_locks Header.freezes Following.files TableRecord.standby TableRecord.rewinding Switch.commit",
+		"the checkpoint": "NodeRecord.mount_point Header.original_locks Header.freezes Following.files TableRecord.standby TableRecord.rewinding Switch.commit",
 		"a shard's log":  "S2",
 	}
 	fullFields = map[string]string{
