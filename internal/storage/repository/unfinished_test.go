@@ -24,7 +24,23 @@ func halfCopy(t *testing.T, c *cluster, arrived int) (from, to store, ids []stri
 	return from, to, ids
 }
 
+// The source's owner goes on, so only the roots can show the gap: no take-over makes its times doubtful.
 func TestANewerPointHidesNoUnfinishedCopy(t *testing.T) {
+	from, to, ids := halfCopy(t, newCluster(t, "c"), 1)
+	whole := copyOf(t, from)
+	remove(t, whole, "points/"+ids[1]+".json")
+	must(repository.Copy(t.Context(), whole, to, nil))
+	checkNewest(t, to, ids[2])
+	for _, s := range []store{to, copyOf(t, to)} {
+		checkTimes(t, s)
+		checkRefuses(t, s, repository.TimeOf(ids[1]), ids[0])
+	}
+	must(repository.Copy(t.Context(), from, to, nil))
+	checkChooses(t, to, repository.TimeOf(ids[1]), ids[1])
+	checkChooses(t, to, repository.TimeOf(ids[1]).Add(-time.Millisecond), ids[0])
+}
+
+func TestATakeOverOfAnUnfinishedCopyOffersOnlyThePointsThatHaveArrived(t *testing.T) {
 	for _, releases := range [][2]int{{4, 5}, {4, 0}, {5, 5}, {0, 0}} {
 		c := newCluster(t, "c")
 		c.release = releases[0]
