@@ -227,7 +227,7 @@ func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
 		fmt.Fprintf(&text, "Left %s, which is disputed or not part of the repository's history. No rule has counted it.\n", id)
 	}
 	for _, id := range p.Former {
-		fmt.Fprintf(&text, "Left %s, which is a former owner's last point, or the last before a recovery. Once you are sure that it is not needed, name it with --delete.\n", id)
+		fmt.Fprintf(&text, "Left %s, which is a former owner's last point, or the last before a recovery, or may be since its history was lost. Once you are sure that it is not needed, name it with --delete.\n", id)
 	}
 	holds := []string{}
 	for _, h := range p.Holds {

@@ -37,6 +37,12 @@ func (s *State) InferTerms(ctx context.Context, store Store, key *backup.Key) er
 	return err
 }
 
+// inferred reports whether a point's term comes from [State.InferTerms], and not from an entry.
+func (s *State) inferred(id string) bool {
+	i := s.termOf(id)
+	return i >= 0 && s.Terms[i].Entries == 0 && !s.SetAside(id)
+}
+
 // termsWithDisputesOf returns h's terms, after any earlier ones of another copy that show a dispute. Terms from before
 // the history are inferred from the points that a repository has, so one that was pruned sooner has fewer.
 func (h history) termsWithDisputesOf(other history) []term {

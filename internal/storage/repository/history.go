@@ -275,8 +275,11 @@ func (s *State) Continues(earlier *State) bool {
 const lostTerms = "lost-"
 
 // rejects reports whether a point has been set aside here, or may be of a lost history that a take-over has replaced anywhere.
-func (h history) rejects(id string) bool {
-	return has(h.Aside, id) || slices.ContainsFunc(h.Replaced, func(t term) bool {
+func (h history) rejects(id string) bool { return has(h.Aside, id) || h.inLostTerms(id) }
+
+// inLostTerms reports whether a point may be of a lost history that a copy's take-over has replaced.
+func (h history) inLostTerms(id string) bool {
+	return slices.ContainsFunc(h.Replaced, func(t term) bool {
 		first, lost := strings.CutPrefix(t.Term, lostTerms)
 		return lost && first <= id && id <= t.Newest
 	})

@@ -43,6 +43,7 @@ func (r Retention) expired(points []*backup.Point, partial, pinned map[string]bo
 }
 
 // lastOfEachOwner returns the points that would stay if each tenure had a repository of its own, and no rule kept more.
+// Only a history shows that two points are of one tenure, so each point of a lost one counts as the last of its own.
 func (s *State) lastOfEachOwner(points []*backup.Point, partial map[string]bool) map[string]bool {
 	type tenure struct {
 		cluster  string
@@ -50,7 +51,13 @@ func (s *State) lastOfEachOwner(points []*backup.Point, partial map[string]bool)
 		replaced string // for points that are set aside, the end of their term
 	}
 	tenures, pinned := map[tenure][]*backup.Point{}, map[string]bool{}
+	// A root that names the one before was admitted by an entry, so a term that was inferred for it stands for lost ones.
+	lost := slices.ContainsFunc(points, func(p *backup.Point) bool { return p.Previous != "" && s.inferred(p.ID) })
 	for _, p := range points {
+		pinned[p.ID] = true
+		if lost && s.inferred(p.ID) || s.SetAside(p.ID) && s.inLostTerms(p.ID) {
+			continue
+		}
 		own := tenure{cluster: p.Cluster, first: s.tenureOf(s.termOf(p.ID))}
 		if s.SetAside(p.ID) {
 			own.first, own.replaced = 0, "unknown"
@@ -60,7 +67,7 @@ func (s *State) lastOfEachOwner(points []*backup.Point, partial map[string]bool)
 				}
 			}
 		}
-		tenures[own], pinned[p.ID] = append(tenures[own], p), true
+		tenures[own] = append(tenures[own], p)
 	}
 	for _, own := range tenures {
 		for _, id := range (Retention{}).expired(own, partial, nil) {
