@@ -9,6 +9,7 @@ Each rule is followed by the bugs that taught it.
   - [The last backup of a planned move could not be restored](../bugs/frozen-backup-names-a-missing-file.md)
   - [A planned move left a large new table behind](../bugs/frozen-point-lacks-a-new-table.md)
   - [A prune trusted a point that a new leader had resumed](../bugs/prune-trusts-a-resumed-point.md)
+  - [After a history was lost, a prune deleted the last point before a recovery](../bugs/lost-history-forgets-a-recovery.md)
 - **Known damage outlasts the job that found it.** Only what would have found it again can clear it.
   - [`status` called a damaged point good](../bugs/status-calls-a-damaged-point-good.md)
 - **Deleting needs proof.** Only the store's own "no such key" shows absence. A gateway's page, a denial and a truncated listing do not.
@@ -68,3 +69,4 @@ Each rule is followed by the bugs that taught it.
 - **Each point can be right while the repository goes wrong.** Test jobs, clusters and prunes beside each other, and then check which point a restore would choose.
   - [`--full` mended nothing beside a standing backup, and a lost cluster added stale points](../testing/standing-backup-and-runbook.md#what-did-not)
   - [A prune kept a point that could not be restored, and deleted the sound ones](../testing/promises-together.md#findings)
+  - [A planned move hung beside a standing backup with a selection](../bugs/move-beside-a-selective-backup.md)

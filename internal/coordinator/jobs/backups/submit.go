@@ -61,6 +61,7 @@ func Check(r *api.BackupRequest) (err error) {
 // Submit returns the job that a request repeats, or opens one, which [Runner.Start] then starts. It changes
 // nothing unless the patterns match, and the store can be written and holds no backup.
 func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobRecord, error) {
+	widens := rn.settleSelection(r)
 	if job, err := rn.findBackup(r); err != nil {
 		return nil, err
 	} else if job != nil {
@@ -89,7 +90,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 		job.Tables = plan.Tables
 	}
 	err = rn.withDestination(ctx, r, func(store objstore.RetryingStore) error {
-		if err := tryStore(ctx, store, job.Backup, key); err != nil || !r.Repository {
+		if err := cmp.Or(tryStore(ctx, store, job.Backup, key), widens); err != nil || !r.Repository {
 			return err
 		} else if !r.TakeOver {
 			return rn.usePromotion(ctx, store, r.Url, key)

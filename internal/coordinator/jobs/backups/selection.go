@@ -1,0 +1,58 @@
+package backups
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// One point with tables that a standing backup leaves out has standbys and restores refuse all that job's later points,
+// since they lack those tables. So only a request that names its tables may add such a point.
+
+// settleSelection is for a request with no patterns beside a standing backup that has some. In a frozen cluster it is the last
+// point of a move, which a refusal would hold up, so it gets that job's patterns. Otherwise it is refused if it has more tables.
+func (rn *Runner) settleSelection(r *api.BackupRequest) error {
+	if !r.Repository || r.EveryMs > 0 || len(r.Tables)+len(r.Exclude) > 0 {
+		return nil
+	}
+	var standing string
+	var theirs backup.Selection
+	var moving bool
+	rn.Read(func(v *health.View) {
+		for _, job := range v.RunningBackups() {
+			if o := job.Backup.Request; o.EveryMs > 0 && objstore.SamePlace(o.Url, r.Url) {
+				standing, moving = job.Id, v.Frozen() && o.Url == r.Url
+				theirs = backup.Selection{Include: slices.Clone(o.Tables), Exclude: slices.Clone(o.Exclude)}
+			}
+		}
+	})
+	if moving || len(theirs.Include)+len(theirs.Exclude) == 0 {
+		r.Tables, r.Exclude = theirs.Include, theirs.Exclude
+		return nil
+	}
+	selected, err := theirs.Matcher()
+	if err != nil {
+		return err
+	}
+	for t := range rn.servingTables() {
+		if !selected(t.Name) {
+			return fmt.Errorf("job %s keeps adding points there without tables such as %s, and after one with them, standbys and restores would refuse its points; "+
+				"repeat the command with%s%s, or back up all tables to another URL", standing, t.Name, asFlags("tables", theirs.Include), asFlags("exclude", theirs.Exclude))
+		}
+	}
+	return nil
+}
+
+// asFlags returns a flag for each pattern, each after a space, and quoted for a shell.
+func asFlags(name string, patterns []string) string {
+	var flags strings.Builder
+	for _, pattern := range patterns {
+		fmt.Fprintf(&flags, " --%s '%s'", name, strings.ReplaceAll(pattern, "'", `'\''`))
+	}
+	return flags.String()
+}

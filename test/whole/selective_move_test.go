@@ -1,0 +1,42 @@
+package whole_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+func TestAMoveAndItsFailbackWorkBesideASelectiveStandingBackup(t *testing.T) {
+	for _, flag := range [][]string{{"--exclude", "tmp"}, {"--tables", "orders"}} {
+		t.Run(flag[0], func(t *testing.T) {
+			whole.RunSeeds(t, 1, func(w *whole.World) {
+				old, next, url := w.NewCluster("old", 3), w.NewCluster("new", 3), w.Store.URL("repo")
+				old.Run("table", "create", "orders")
+				old.Run("table", "create", "tmp")
+				keepAdding := append([]string{"backup", "--repo", url, "--every", "3s", "--id", "points"}, flag...)
+				old.Run(keepAdding...)
+				next.Run("restore", url, "--follow", "--id", "standby")
+				if status, _, said := old.Start("backup", "--repo", url).Wait(); status == 0 || !strings.Contains(said, flag[0]+" '"+flag[1]+"'") {
+					w.Fatalf("a point of all tables gave %d: %s", status, said)
+				}
+				move := func(from, to *whole.Cluster, standby string) (report string) {
+					from.Run("put", "orders", "last", standby)
+					from.Run("freeze")
+					report = from.Run("backup", "--repo", url)
+					time.Sleep(10 * time.Second) // for a later point of the standing backup
+					to.Run("job", "promote", standby)
+					mentions(w, to.Run("get", "orders", "last"), standby)
+					from.Run("job", "cancel", "points")
+					return report
+				}
+				mentions(w, move(old, next, "standby"), "Left out")
+				next.Run(keepAdding...)
+				old.Run("restore", url, "--follow", "--replace", "--id", "back")
+				move(next, old, "back")
+				old.Run("put", "tmp", "still", "here")
+			})
+		})
+	}
+}
