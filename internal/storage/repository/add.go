@@ -34,6 +34,8 @@ type Addition struct {
 	Aside string
 	// Full has all that Origin may return, since in a long history it is given only the newest points and those.
 	Full []string
+	// EndsTenure, if set, is the first point from before the last recovery that is being stored while a second job runs: see recovery.go.
+	EndsTenure string
 	// Bookmarks, if set, last from one point to the next.
 	Bookmarks *Bookmarks
 }
@@ -46,6 +48,8 @@ type Start struct {
 	Parent string
 	// Newest is the history's newest point, even if its root is missing. Unless another job takes a cut first, it is the [backup.Point.Previous].
 	Newest string
+	// Recovered is the [Author.Recovered] as of then. After a later recovery, the attempt must begin again before it takes a cut.
+	Recovered uint64
 }
 
 // Begin holds the job's folders and the parent point. With full, there is no parent. It releases the holds of earlier attempts.
@@ -57,6 +61,9 @@ func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (s
 		return start, err
 	}
 	s, err := a.open(ctx, now)
+	if err == nil {
+		err = a.noteRecovery(ctx, s)
+	}
 	if err != nil {
 		return start, err
 	}
@@ -64,7 +71,7 @@ func (a Addition) Begin(ctx context.Context, now func() time.Time, full bool) (s
 	if ids := s.points(); !full && len(ids) > 0 {
 		start.Parent, b, err = a.openParent(ctx, ids, s.unlistedUntil)
 	}
-	if start.Newest = s.Newest; err == nil {
+	if start.Newest, start.Recovered = s.Newest, a.Author.Recovered; err == nil {
 		err = a.hold().Take(ctx, a.Store, b)
 	}
 	if a.Attempt--; err == nil && a.Attempt > 0 {
@@ -121,7 +128,10 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 			return refusal
 		} else if !stands {
 			refusal = fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
-		} else if refusal = a.admit(ctx, id); !errors.Is(refusal, ErrNotOwner) {
+		} else if refusal = a.admitLate(ctx, id); refusal == nil {
+			refusal = a.admit(ctx, id)
+		}
+		if stands && !errors.Is(refusal, ErrNotOwner) {
 			return refusal
 		}
 		if _, err := a.Store.Size(ctx, rootName(id)); !absent(err) { // an earlier call has stored the root

@@ -31,14 +31,32 @@ func (rn *Runner) Author(url string) repository.Author {
 	author := repository.Author{Cluster: rn.clusterID(), URL: url, Ledger: historyLedger{rn}, Terms: &rn.historyTerms, Linked: rn.linked()}
 	rn.Read(func(v *health.View) {
 		author.Recovered = v.LastRecovery()
-		for _, job := range v.RunningBackups() {
-			b := job.Backup
-			if b.Request.Repository && objstore.SamePlace(b.Request.Url, url) && b.Phase >= pb.BackupRecord_COPYING && b.CutRevision < author.Recovered {
-				author.Unstored = max(author.Unstored, repository.PointID(time.UnixMilli(job.PlannedMs), b.Folder))
-			}
+		if late, _ := latePoints(v, url); len(late) > 0 {
+			author.Unstored = slices.Max(late)
 		}
 	})
 	return author
+}
+
+// latePoints returns the points from before the last recovery that are being stored at a URL, and how many jobs run there.
+func latePoints(v *health.View, url string) (ids []string, running int) {
+	for _, job := range v.RunningBackups() {
+		if b := job.Backup; b.Request.Repository && objstore.SamePlace(b.Request.Url, url) {
+			running++
+			if b.Phase >= pb.BackupRecord_COPYING && b.CutRevision < v.LastRecovery() {
+				ids = append(ids, repository.PointID(time.UnixMilli(job.PlannedMs), b.Folder))
+			}
+		}
+	}
+	return ids, running
+}
+
+// endsTenure returns the [repository.Addition.EndsTenure] at a URL.
+func endsTenure(v *health.View, url string) string {
+	if late, running := latePoints(v, url); len(late) > 0 && running > 1 {
+		return slices.Min(late)
+	}
+	return ""
 }
 
 // takeOver makes the cluster the owner of a request's repository, unless it lacks selected tables that the last owner had.
