@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // Status implements api.AdminServer.
@@ -64,6 +65,9 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	}
 	facts.CoordinatorWitnesses = l.coordinatorsReliance()
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
+	for _, failed := range facts.Jobs {
+		failed.Reason = repository.AsOfThen(failed.Reason)
+	}
 	facts.Jobs = append(facts.Jobs, status.Jobs...)
 	status.Problems = problems.List(facts)
 	status.BusiestShards, status.BusiestTables = l.busiest()

@@ -34,6 +34,10 @@ Each rule is followed by the bugs that taught it.
   - [An early take-over hid the tables that were not restored](../bugs/early-take-over-hides-tables.md)
   - [A promotion took a copy for the repository](../bugs/promotion-takes-a-copy-for-the-repository.md)
   - [A promoted cluster became its own repository's standby](../bugs/owner-follows-its-own-repository.md)
+  - [A second standby hid a promotion](../bugs/second-standby-hides-a-promotion.md)
+  - [A rollback voided a promotion's take-over](../bugs/rollback-voids-a-take-over.md)
+  - [`status` advised taking over from a cluster that served](../bugs/status-advises-ousting-a-server.md)
+  - [A take-over of another repository ruled out recent times](../bugs/unrelated-take-over-rules-out-times.md)
   - [After a power cut, `status` hid the failover](../bugs/power-cut-hides-a-failover.md)
   - [A failback deleted tables of the cluster's own](../bugs/failback-deletes-own-tables.md)
   - [A failback advised discarding writes that it could not check](../bugs/failed-check-advises-a-discard.md)

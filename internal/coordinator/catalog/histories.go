@@ -43,7 +43,7 @@ func (c *Catalog) BeganAnew() bool { return c.header.BeganAnew }
 func (c *Catalog) noteLocks(cmd *pb.NoteLocks) {
 	if cmd.Anew {
 		c.header.OriginalLocks, c.header.BeganAnew = nil, true
-		c.forgetPromotions()
+		c.forgetPromotions(func(*pb.JobRecord) bool { return true })
 		for i, p := range c.header.Histories {
 			c.header.Histories[i] = &pb.HistoryPosition{Term: p.Term, Entries: p.Entries, Surrendered: p.Entries}
 		}

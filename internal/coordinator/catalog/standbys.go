@@ -72,11 +72,22 @@ func Promoted(standby *pb.JobRecord) bool {
 	return stage == pb.Following_OPENING || stage == pb.Following_DONE && standby.State != pb.JobRecord_CANCELLED
 }
 
-// forgetPromotions takes from promoted standbys the right to take their repositories over. That is for the tables which they opened,
+// ShareURL reports whether two restores read a location in common.
+func ShareURL(a, b *pb.JobRecord) bool {
+	return slices.ContainsFunc(a.URLs(), func(url string) bool { return slices.Contains(b.URLs(), url) })
+}
+
+// TookThePlaceOf reports whether a standby is known to have taken the place of the tables that an earlier one had opened.
+func TookThePlaceOf(job, earlier *pb.JobRecord) bool {
+	return job.Number > earlier.Number && job.Following.GetPoints() > 0 && hasAllTables(job) &&
+		(ShareURL(job, earlier) || Replaces(job) && job.Following.Source == earlier.Following.Source)
+}
+
+// forgetPromotions takes from some promoted standbys the right to take their repositories over. That is for the tables which they opened,
 // on the disks that they had then.
-func (c *Catalog) forgetPromotions() {
+func (c *Catalog) forgetPromotions(which func(*pb.JobRecord) bool) {
 	for _, job := range c.jobs {
-		if job.Following != nil && Promoted(job) {
+		if job.Following != nil && Promoted(job) && which(job) {
 			job.Following.Owner = ""
 		}
 	}
@@ -293,7 +304,9 @@ func (c *Catalog) applyPoint(job *pb.JobRecord, cmd *pb.ApplyPoint) error {
 		c.header.Renames++
 	}
 	if job.Following.Points == 0 && job.Request.Prefix == "" { // its tables may stand in for those of an earlier promotion
-		c.forgetPromotions()
+		c.forgetPromotions(func(earlier *pb.JobRecord) bool { // earlier versions forgot all, and their logs must replay so
+			return c.Version() < 7 || Replaces(job) || ShareURL(job, earlier) || job.Following.Source == earlier.Following.Source
+		})
 	}
 	commitPatch(job, cmd)
 	job.Point, job.Digest, job.Selection = cmd.Point, cmd.Digest, cmd.Selection

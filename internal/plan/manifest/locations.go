@@ -102,9 +102,14 @@ func (at Identity) Settles(added string) bool {
 	return at.state != nil && (at.Err == nil && at.final || max(at.state.Highest, at.state.Newest) >= added)
 }
 
-// HasOwned reports whether the location's history shows that a cluster has ever been its owner.
-func (at Identity) HasOwned(cluster string) bool {
-	return at.state != nil && at.state.HasOwned(cluster)
+// HasOwnedSince reports whether the location's history shows that a cluster has been its owner since a point was added.
+func (at Identity) HasOwnedSince(cluster, point string) bool {
+	return at.state != nil && at.state.HasOwnedSince(cluster, point)
+}
+
+// IsUnrelated reports whether the location's history and another show that they are of different repositories.
+func (at Identity) IsUnrelated(other *repository.State) bool {
+	return at.state != nil && at.state.IsUnrelated(other)
 }
 
 // IsProvenHome reports whether the location's history names it in full, which those of earlier releases do not.

@@ -224,9 +224,17 @@ func (s *State) Owner() string {
 // OwnerCluster returns the cluster of the last tenure, or "". Call [State.InferTerms] first.
 func (s *State) OwnerCluster() string { return last(s.Terms).Cluster }
 
-// HasOwned reports whether the history has a term of a cluster. Call [State.InferTerms] first.
-func (s *State) HasOwned(cluster string) bool {
-	return slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == cluster })
+// HasOwnedSince reports whether the history has a term of a cluster that ends at a point or later. Call [State.InferTerms] first.
+func (s *State) HasOwnedSince(cluster, point string) bool {
+	return slices.ContainsFunc(s.Terms, func(t term) bool { return t.Cluster == cluster && t.Newest >= point })
+}
+
+// IsUnrelated reports whether two histories have each begun in an empty repository, and have no term in common.
+func (s *State) IsUnrelated(other *State) bool {
+	whole := func(h history) bool { return len(h.Terms) > 0 && h.Terms[0].Entries > 0 && h.Terms[0].After == "" }
+	theirs := history{Terms: slices.Concat(other.Terms, other.Replaced)}
+	return whole(s.history) && whole(other.history) &&
+		!slices.ContainsFunc(slices.Concat(s.Terms, s.Replaced), func(t term) bool { return theirs.index(t.Term) >= 0 })
 }
 
 // Disputed reports whether a point was added between two tenures of another owner.

@@ -48,9 +48,9 @@ func (rn *Runner) NoteOriginal() error {
 	return rn.noteLocks(true)
 }
 
-// PromotedFrom returns a standby that could not take a repository over when it was promoted, and the tenure that it had followed.
+// promotedFrom returns a standby that could not take a repository over when it was promoted, and the tenure that it had followed.
 // That is empty if there is none, or if the cluster no longer has a table that the promotion opened.
-func (rn *Runner) PromotedFrom(url string) (standby uint64, tenure string) {
+func (rn *Runner) promotedFrom(url string) (standby uint64, tenure string) {
 	rn.Read(func(v *health.View) {
 		for _, job := range v.Jobs() {
 			if f := job.Following; f != nil && catalog.Promoted(job) && catalog.TakesOver(job) && slices.Contains(job.URLs(), url) {
@@ -67,7 +67,7 @@ func (rn *Runner) PromotedFrom(url string) (standby uint64, tenure string) {
 // usePromotion takes a repository over for such a standby, unless the owner has changed since.
 // That works once, as a copy may bring the source's tenure back.
 func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url string, key *backup.Key) error {
-	standby, from := rn.PromotedFrom(url)
+	standby, from := rn.promotedFrom(url)
 	if from == "" || !rn.isOriginal() {
 		return nil
 	}
@@ -77,10 +77,28 @@ func (rn *Runner) usePromotion(ctx context.Context, store repository.Store, url 
 	return rn.Propose(&pb.Command{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{Job: standby, Step: &pb.StepStandby_Owner{}}}})
 }
 
-// servesTableOf reports whether the cluster still has a table that a job has opened.
-func (rn *Runner) servesTableOf(job uint64) bool {
+// servesTableOf reports whether the cluster still has a table that a standby has opened, or that rollbacks have made of one.
+// A rollback in place keeps the table's id. One that swaps it counts only until a restore may have made such a table anew.
+func (rn *Runner) servesTableOf(number uint64) bool {
+	var first, last uint64
+	rollbacks := map[uint64]bool{} // for each, whether it can only have replaced the standby's tables
+	rn.Read(func(v *health.View) {
+		var standby *pb.JobRecord
+		refilled := false
+		for _, job := range v.Jobs() {
+			switch {
+			case job.Number == number:
+				standby, first, last = job, job.FirstTable, job.Following.LastTable
+			case standby == nil || job.Request == nil || job.Following != nil || job.Standby != 0 || job.Request.Prefix != "":
+			case job.TablesReplaced > 0:
+				rollbacks[job.Number] = !refilled && catalog.ShareURL(job, standby)
+			case job.TablesDone > 0 && !job.Request.VerifyOnly:
+				refilled = true
+			}
+		}
+	})
 	for t := range rn.servingTables() {
-		if t.Job == job {
+		if proven, rolledBack := rollbacks[t.Job]; t.Job == number || proven || rolledBack && first <= t.Id && t.Id <= last {
 			return true
 		}
 	}

@@ -79,13 +79,15 @@ func (rn *Runner) locateBackup(ctx context.Context, r *api.RestoreRequest) (loca
 
 // locateChoice finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
 func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choice repository.Choice) (located, error) {
-	added := jobs.Get(rn, func(v *health.View) string { return lastAdded(v, requestURLs(r), choice.AsOf) }) // first, since a backup may be adding another
+	var added string
+	var takeOvers map[string]string
+	rn.Read(func(v *health.View) { added, takeOvers = lastAdded(v, requestURLs(r), choice.AsOf) }) // first, since a backup may be adding another
 	identities := rn.identify(ctx, r, choice)
 	found, err := rn.locateAmong(ctx, r, choice, identities, false)
 	switch {
 	case err != nil || choice.AsOf.IsZero():
 		return found, err
-	case !slices.ContainsFunc(identities, func(at manifest.Identity) bool { return at.Settles(added) }):
+	case !slices.ContainsFunc(identities, func(at manifest.Identity) bool { return at.Settles(added) && !rn.mayHaveLeft(ctx, at, takeOvers) }):
 		return located{}, fmt.Errorf("%w for that time: this cluster has since added a point there that the history lacks, or has taken over another URL, "+
 			"so the repository may have been put back or moved; pass --point %s for the last that is there", repository.ErrNoPoint, found.point)
 	case rn.hasReplacedOwner(found):
@@ -95,9 +97,10 @@ func (rn *Runner) locateChoice(ctx context.Context, r *api.RestoreRequest, choic
 	return found, nil
 }
 
-// lastAdded returns an id that the history at some URLs must have reached, unless it was put back or the repository has moved:
-// that of the last point which the cluster remembers storing there, or of any take-over until a time. It may be empty.
-func lastAdded(v *health.View, urls []string, until time.Time) (id string) {
+// lastAdded returns ids that the history at some URLs must have reached, unless it was put back or the repository has moved:
+// that of the last point which the cluster remembers storing there, if any, and by other URL that of the last take-over until a time.
+func lastAdded(v *health.View, urls []string, until time.Time) (id string, takeOvers map[string]string) {
+	takeOvers = map[string]string{}
 	for _, job := range v.Jobs() {
 		b, submitted := job.Backup, time.UnixMilli(job.SubmittedMs)
 		switch {
@@ -107,41 +110,46 @@ func lastAdded(v *health.View, urls []string, until time.Time) (id string) {
 		case slices.Contains(urls, b.Request.Url):
 			id = max(id, b.Standing.GetNewest().GetId())
 		case b.Request.TakeOver && submitted.Before(until):
-			id = max(id, repository.PointID(submitted.Add(-time.Millisecond), b.Folder))
+			takeOvers[b.Request.Url] = max(takeOvers[b.Request.Url], repository.PointID(submitted.Add(-time.Millisecond), b.Folder))
 		}
 	}
-	return id
+	return id, takeOvers
 }
 
-// replacedCluster returns the other cluster in whose place this one was promoted, unless it has been a standby since, or "".
-func (rn *Runner) replacedCluster() (source string) {
-	rn.Read(func(v *health.View) {
-		for _, job := range v.Jobs() {
-			if f := job.Following; f.GetPoints() > 0 && job.Request.Prefix == "" {
-				source = ""
-				if catalog.Promoted(job) && catalog.TakesOver(job) {
-					source = f.Source
-				}
-			}
+// otherHistoryTimeout is how long a restore waits for the history at a URL that it does not name.
+const otherHistoryTimeout = 10 * time.Second
+
+// mayHaveLeft reports whether a location's history ends before one of the take-overs, of what is not shown to be another repository.
+func (rn *Runner) mayHaveLeft(ctx context.Context, at manifest.Identity, takeOvers map[string]string) bool {
+	ctx, cancel := context.WithTimeout(ctx, otherHistoryTimeout)
+	defer cancel()
+	for url, id := range takeOvers {
+		if at.Settles(id) {
+			continue
 		}
-	})
-	if source == rn.clusterID() {
-		return ""
+		var other *repository.State
+		err := jobs.UseStore(ctx, url, objstore.Options{Dial: rn.Dial, Existing: "."}, func(store objstore.RetryingStore) (err error) {
+			other, err = repository.ReadState(ctx, repository.Recent(store))
+			return err
+		})
+		if err != nil || !at.IsUnrelated(other) {
+			return true
+		}
 	}
-	return source
+	return false
 }
 
 // hasReplacedOwner reports whether this cluster was promoted in place of that of a point, in a way that has not reached the repository.
+// Each promotion counts until the history shows this cluster after it, or a standby has taken the place of its tables.
 func (rn *Runner) hasReplacedOwner(at located) bool {
-	if source := rn.replacedCluster(); source == "" || source != at.root.Point.Cluster {
-		return false
-	}
-	tenure := at.home.Tenure(at.root.Point.Cluster)
-	pending := func(url string) bool {
-		_, from := rn.owner.PromotedFrom(url)
-		return from != "" && from == tenure
-	}
-	return !at.home.HasOwned(rn.clusterID()) || slices.ContainsFunc(at.urls, pending)
+	own, source := rn.clusterID(), at.root.Point.Cluster
+	return source != own && jobs.Get(rn, func(v *health.View) bool {
+		all := v.Jobs()
+		return slices.ContainsFunc(all, func(job *pb.JobRecord) bool {
+			return job.Following != nil && job.Following.Source == source && catalog.Promoted(job) && catalog.TakesOver(job) &&
+				!at.home.HasOwnedSince(own, job.Point) && !slices.ContainsFunc(all, func(later *pb.JobRecord) bool { return catalog.TookThePlaceOf(later, job) })
+		})
+	})
 }
 
 func (rn *Runner) identify(ctx context.Context, r *api.RestoreRequest, choice repository.Choice, bookmarks ...*repository.Bookmarks) []manifest.Identity {

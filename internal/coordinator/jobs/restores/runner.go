@@ -54,8 +54,6 @@ type Runner struct {
 type Owner interface {
 	TakeOverFrom(ctx context.Context, url string, key *backup.Key, source string) error
 	NoteOriginal() error
-	// PromotedFrom returns the tenure at a URL that the next backup there would take over, for an earlier promotion, or "".
-	PromotedFrom(url string) (standby uint64, tenure string)
 	NoteUnwritten(ctx context.Context, standby *pb.JobRecord)
 }
 
