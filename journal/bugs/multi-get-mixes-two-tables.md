@@ -4,7 +4,7 @@
 - **How it showed.** Twelve keys in five shards were rolled back while readers asked for all of them. Most rollbacks gave several answers, with no error, that the table had never held. A swap did the same.
 - **Cause.** Shards take their fences at different moments. One part of the request read the old table, and another was refused, repeated, and read the new one. Scans carry the table's id from page to page, but a multi-get had none.
 - **Fix.** Each answer names its table's id. The router, which also serves plain gRPC, and the Go client across its requests, read everything again if two ids differ. They do not just repeat the parts with the lower id, since a rename can bring an older table.
-- **Cost.** A field in the response, and one more reading beside a switch. It holds once the nodes and the client are new.
+- **Cost.** A field in the response, and one more reading beside a switch. It holds once the client, or the node that forwards for it, is new.
 - **Tests.** `TestNoMultiGetSeesPartOfARollback`, `TestAMultiGetJoinsNoAnswersOfTwoTables`, `TestVerifyGivesNoSumOfAHalfChangedTable`.
 
 The other calls that span shards:

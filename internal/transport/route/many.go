@@ -38,7 +38,7 @@ func (r *Router) WriteMany(ctx context.Context, request *api.WriteManyRequest) (
 		items[i] = item{w.Key, uint32(i)}
 	}
 	s := &scatter{router: r, table: request.Table, write: true}
-	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
+	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, _ *call, part []item) (uint32, error) {
 		direct := &api.WriteManyRequest{Table: request.Table, Writes: pick(request.Writes, part), Direct: true}
 		response, err := kv.WriteMany(ctx, direct, options...)
 		return response.GetLeft(), err
@@ -70,7 +70,7 @@ type TableIDs struct {
 	mixed atomic.Bool
 }
 
-// Note takes an answer's id, or zero if it has none.
+// Note takes an answer's id, or zero if it has no results.
 func (t *TableIDs) Note(id uint64) {
 	if t.first.CompareAndSwap(0, id); id != 0 && t.first.Load() != id {
 		t.mixed.Store(true)
@@ -87,12 +87,12 @@ func (r *Router) getParts(ctx context.Context, request *api.GetManyRequest, from
 	}
 	response := &api.GetManyResponse{Results: NewLookups(len(items), api.Lookup_OUTCOME_FAILED)}
 	s := &scatter{router: r, table: request.Table}
-	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, part []item) (uint32, error) {
+	s.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption, c *call, part []item) (uint32, error) {
 		direct := &api.GetManyRequest{
 			Table: request.Table, Keys: pick(request.Keys, part), Direct: true, Small: request.Small || part[0].position != items[0].position,
 			MaxBytes: uint32(max(1, MaxValueBytes(request)*len(part)/len(items))),
 		}
-		found, err := kv.GetMany(ctx, direct, options...)
+		found, err := c.getWithID(ctx, kv, direct, options)
 		from.Note(found.GetTableId())
 		size := 0
 		for i, result := range found.GetResults() {
@@ -104,6 +104,26 @@ func (r *Router) getParts(ctx context.Context, request *api.GetManyRequest, from
 	}
 	response.Failed = s.run(ctx, items)
 	return response
+}
+
+// getWithID sends a direct request, and returns an answer that names its table. A node of the sixth release or before names it only
+// in scans. It serves no table from before the route's, so its answer is from that one if a later scan still is.
+func (c *call) getWithID(ctx context.Context, kv api.KVClient, direct *api.GetManyRequest, options []grpc.CallOption) (*api.GetManyResponse, error) {
+	for before := c.route.table; ; {
+		found, err := kv.GetMany(ctx, direct, options...)
+		if err != nil || found.TableId != 0 {
+			return found, err
+		}
+		after, err := kv.Scan(ctx, &api.ScanRequest{Table: direct.Table, Start: direct.Keys[0], End: direct.Keys[0], Limit: 1, Small: true, Direct: true})
+		if err != nil {
+			return nil, err
+		} else if after.TableId == before {
+			found.TableId = before
+			return found, nil
+		}
+		before = after.TableId
+		c.refreshLater()
+	}
 }
 
 // MaxValueBytes returns the room for values in the response to a request.
@@ -140,7 +160,7 @@ type scatter struct {
 	table  string
 	write  bool
 	// invoke sends a node some items, and returns how many at their end lay beyond its shard.
-	invoke func(context.Context, api.KVClient, []grpc.CallOption, []item) (left uint32, _ error)
+	invoke func(context.Context, api.KVClient, []grpc.CallOption, *call, []item) (left uint32, _ error)
 
 	mu     sync.Mutex
 	failed []*api.FailedPart
@@ -212,7 +232,7 @@ func (s *scatter) send(ctx context.Context, items []item, onRetry func()) {
 		c := call{router: s.router, table: s.table, key: items[0].key, write: s.write, onRetry: onRetry}
 		c.invoke = func(ctx context.Context, kv api.KVClient, options []grpc.CallOption) (err error) {
 			part = c.route.leading(items)
-			left, err = s.invoke(ctx, kv, options, part)
+			left, err = s.invoke(ctx, kv, options, &c, part)
 			return err
 		}
 		if err := c.retry(ctx, c.tryReplicas); err != nil {

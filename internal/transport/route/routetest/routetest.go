@@ -41,6 +41,9 @@ type Table struct {
 
 // State is what a test may change, through Cluster.With.
 type State struct {
+	// SixthRelease keeps the answers to multi-gets from naming their table.
+	SixthRelease bool
+
 	Tables map[string]*Table
 	// Replicas hold every shard, and the catalog lists them in this order.
 	Replicas []int
@@ -173,8 +176,10 @@ func (s *server) Get(_ context.Context, r *api.GetRequest) (*api.GetResponse, er
 // GetMany takes all its keys to be in one shard, and has room for all their values.
 func (s *server) GetMany(_ context.Context, r *api.GetManyRequest) (*api.GetManyResponse, error) {
 	response := new(api.GetManyResponse)
-	return response, s.serve(r, func(_ *State, t *Table) error {
-		response.TableId = t.ID
+	return response, s.serve(r, func(state *State, t *Table) error {
+		if !state.SixthRelease {
+			response.TableId = t.ID
+		}
 		for _, key := range r.Keys {
 			result := &api.Lookup{Outcome: api.Lookup_OUTCOME_ABSENT}
 			if value, ok := t.Pairs[string(key)]; ok {
