@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
 // An operator's freeze of the whole cluster is a count that is odd while it lasts: see the catalog's freezes.go. A node has it from
@@ -31,6 +32,20 @@ func (n *node) noteStoredFreezes(count uint64) {
 }
 
 func (n *node) clusterFrozen() bool { return n.host.Announced()%2 == 1 }
+
+// checkFreeze refuses a write while the cluster is frozen. A table's version rises only while it is not, as when a failback opens it.
+// So a node whose orders are from before that version cannot tell whether its freeze still lasts, and has the client try again.
+func (n *node) checkFreeze(table names.Table) error {
+	if !n.clusterFrozen() {
+		return nil
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.orders.revision < min(table.Version, table.AsOf) || !n.clusterFrozen() { // the orders may have just come
+		return errBehind
+	}
+	return errClusterFrozen
+}
 
 // recallFreezes must be called before any replica runs.
 func (n *node) recallFreezes() error {

@@ -32,7 +32,6 @@ func (t target) writeAsLeader(ctx context.Context, writes ...keys.Write) error {
 // write commits a batch as one entry of the shard's log. premise may be nil.
 func (t target) write(ctx context.Context, batch shard.Batch, premise *replication.Premise) error {
 	r := t.replica
-	frozen := func() bool { return !batch.Patch && r.n.clusterFrozen() }
 	if err := r.n.deletes.wait(ctx, batch.Writes); err != nil {
 		return err
 	}
@@ -41,9 +40,9 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	if err != nil {
 		return err
 	}
-	if frozen() {
+	if refusal := r.n.checkFreeze(t.table); refusal != nil && !batch.Patch {
 		leave(false)
-		return errClusterFrozen
+		return refusal
 	}
 	release, err := r.n.holdRoom(batch.Writes)
 	if err != nil {
@@ -65,7 +64,7 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 	outcome := r.enqueue(batch.Command(), premise)
 	known, err := rpc.AwaitOutcome(ctx, writeTimeout, outcome)
 	if known {
-		if end(err); err == nil && frozen() {
+		if end(err); err == nil && !batch.Patch && r.n.clusterFrozen() {
 			return errFrozenInWrite
 		}
 		return err
