@@ -7,5 +7,5 @@
   A recovery from such a node says beforehand that its copy may be older than the point, and how to return to that. Afterwards the job's summary has a warning in place of its checksums. The catalog does not learn when the node catches up, so it errs on the side of saying this.
   The summary also gives the age of the oldest reading, since a promotion reads nothing again and can succeed over later rot. That is the start of the rolling read-back's last whole pass, or else of the job.
 - **Rejected.** The leaders' reports of lagging members cost nothing, but name one only after seconds, so a node that stopped just before the last patch would pass.
-- **Cost.** One commit in each shard before `job promote` returns, while the tables serve. Four fields of the catalog, from cluster version 7 on; until then the summary names no node.
+- **Cost.** One commit in each shard before `job promote` returns, while the tables serve. Four fields of the catalog, from cluster version 7 on.
 - **Tests.** `TestAPromotionNamesTheCopyThatLacksItsPoint`, `TestACopyThatIsCatchingUpHasAPromotionsPointOrIsNamed`, `TestAPromotionNamesTheCopiesThatHaveYetToLoad`, `TestAPromotionGivesTheAgeOfItsOldestReading`.

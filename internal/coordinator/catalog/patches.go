@@ -110,16 +110,6 @@ func (c *Catalog) doubtIn(span keys.Span, why string) {
 	}
 }
 
-// PromotedWithout returns the promotions that opened tables in a span, and ended while a node's replicas may have lacked their points.
-func (c *Catalog) PromotedWithout(node string, span keys.Span) (jobs []*pb.JobRecord) {
-	for t := range c.TablesIn(span) {
-		if job := c.jobs[t.Job]; slices.Contains(job.GetFollowing().GetNodesBehind(), node) && !slices.Contains(jobs, job) {
-			jobs = append(jobs, job)
-		}
-	}
-	return jobs
-}
-
 // haltStandbys follows a forced recovery of the catalog. The lost changes may have committed any patch, or opened the tables to writers.
 func (c *Catalog) haltStandbys() {
 	for _, standby := range c.Standbys() {

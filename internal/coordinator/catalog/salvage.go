@@ -94,7 +94,9 @@ func (c *Catalog) goOnFrom(s *pb.Shard, survivor *pb.Replica, fence bool) {
 	}
 	c.order(s)
 	for _, job := range c.PromotedWithout(survivor.Node, s.Span()) {
-		job.Following.Doubt = fmt.Sprintf("shard %d was recovered from a copy on %s, which may have lacked the point", s.Id, survivor.Node)
+		if c.Version() >= CopiesVersion { // a coordinator of the sixth release may apply this entry too
+			job.Following.Doubt = fmt.Sprintf("shard %d was recovered from a copy on %s, which may have lacked the point", s.Id, survivor.Node)
+		}
 	}
 	s.Survivor = &pb.Survivor{Replica: survivor.Id, Incarnation: c.nodes[survivor.Node].Incarnation, Gen: s.Gen}
 	c.noteRecovery(s)

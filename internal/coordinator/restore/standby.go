@@ -50,17 +50,18 @@ func FollowsCopies(job *pb.JobRecord) bool {
 // StandbyProgress describes a standby. While it loads tables, its bytes, shards and pace are those of the load.
 func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api.Job {
 	f := job.Following
+	pastBounds, behind := catalog.PromotionOutcome(job)
 	p := &api.Job{
 		Id: job.Id, Kind: catalog.KindOf(job), State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "wait",
 		Tables: job.Tables, TablesDone: job.TablesDone, Bytes: job.Bytes, BytesDone: job.Bytes, Points: f.Points, RateLimit: job.RateLimit,
 		Seconds: pb.Seconds(job.SubmittedMs, cmp.Or(job.EndedMs, v.Now.UnixMilli())), StartedUnixMs: job.SubmittedMs, SecondsLeft: -1,
-		PastBounds: job.Outcome.GetPastBounds(),
+		PastBounds: pastBounds,
 		Following: &api.Following{
 			NewestPoint: notes.Newest, BehindSeconds: max(0, notes.Behind.Seconds()), CaughtUp: f.CaughtUp, Load: notes.Load.GetId(), Now: f.Now,
 			Promoted: f.Stage == pb.Following_CATCHING_UP || catalog.Promoted(job), Frozen: f.Frozen, TakesOver: catalog.TakesOver(job), TookOver: f.TookOver,
 			ReadBacks: f.ReadBack.GetPasses(), Flaws: f.ReadBack.GetFlaws(), Doubt: f.Doubt, PatchStoreBytes: notes.StoreBytes, Scope: f.Scope,
 			OnlyCopies:  FollowsCopies(job),
-			NodesBehind: f.NodesBehind, ReadSinceUnixMs: max(job.SubmittedMs, f.ReadBack.GetLastBeganMs()),
+			NodesBehind: behind, ReadSinceUnixMs: max(job.SubmittedMs, f.ReadBack.GetLastBeganMs()),
 		},
 	}
 	if notes.Newest != "" {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -42,7 +43,7 @@ func (f *follower) readBack(ctx context.Context) error {
 		return nil
 	}
 	var beganMs int64
-	if f.Versions.InUse() >= copiesVersion {
+	if f.Versions.InUse() >= catalog.CopiesVersion {
 		beganMs = began.UnixMilli()
 	}
 	note := restore.Judge(f.job.Following.ReadBack, readings, beganMs)

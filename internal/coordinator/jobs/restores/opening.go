@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
-	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // openingPoll is how often a promotion looks whether it may go on.
@@ -65,7 +65,7 @@ func (f *follower) finish(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Succeed{Succeed: true}, PastBounds: breach, NodesBehind: behind})
+			return f.advance(catalog.SucceedStandby(f.Versions.InUse(), breach, behind))
 		}
 		f.note(func(n *restore.StandbyNotes) { n.Trouble, n.Breach = unserved, breach })
 		parallel.Sleep(ctx, openingPoll)

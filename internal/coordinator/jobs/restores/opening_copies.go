@@ -18,8 +18,6 @@ import (
 // reaches the mark has the point. That reads no pair. The job records the nodes of the other replicas, and does not wait for them.
 
 const (
-	// copiesVersion is the first cluster version that can record those nodes, and when a standby's pairs were read.
-	copiesVersion = 7
 	// markTime is how long a promotion asks, and marksPerNode how many shards at once for each node.
 	markTime     = 5 * time.Second
 	marksPerNode = 32
@@ -27,9 +25,6 @@ const (
 
 // nodesBehind returns the nodes with a replica of the opened tables that has not shown that it has the point.
 func (f *follower) nodesBehind(ctx context.Context) []string {
-	if f.Versions.InUse() < copiesVersion {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, markTime)
 	defer cancel()
 	behind := map[string]bool{}
