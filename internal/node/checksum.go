@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,18 +39,28 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 		return nil, n.failure(&replication.NotLeaderError{Leader: group.Leader})
 	}
 
+	voters := group.Voters
+	if request.LeaderOnly {
+		voters = slices.DeleteFunc(slices.Clone(voters), func(voter replication.Member) bool { return voter.ID != r.id })
+	}
 	var watching, summing sync.WaitGroup
 	defer summing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	asking, stopAsking := withTimeToReply(ctx) // so that a replica which hangs does not hide the others' answers
+	defer stopAsking()
 	mark := rand.Uint64()
-	sums := make([]*pb.SumResponse, len(group.Voters))
-	errs := make([]error, len(group.Voters))
-	for i, voter := range group.Voters {
+	sums := make([]*pb.SumResponse, len(voters))
+	errs := make([]error, len(voters))
+	for i, voter := range voters {
 		watching.Add(1)
+		watches := sync.OnceFunc(watching.Done)
+		if deadline, ok := ctx.Deadline(); ok {
+			defer time.AfterFunc(time.Until(deadline)/2, watches).Stop()
+		}
 		summing.Go(func() {
 			sum := &pb.SumRequest{Shard: r.shard, Replica: voter.ID, Mark: mark, Start: request.Start, End: request.End, Uncached: request.Uncached}
-			sums[i], errs[i] = c.ask(ctx, n.address(voter.Node), sum, sync.OnceFunc(watching.Done))
+			sums[i], errs[i] = c.ask(asking, n.address(voter.Node), sum, watches)
 		})
 	}
 	watching.Wait()
@@ -61,7 +72,7 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 	summing.Wait()
 
 	response := &pb.ChecksumResponse{}
-	for i, voter := range group.Voters {
+	for i, voter := range voters {
 		if voter.ID == r.id && api.ReasonOf(errs[i]) == api.Reason_REASON_WRONG_NODE {
 			return nil, errs[i]
 		}

@@ -344,7 +344,9 @@ type CompareResponse struct {
 	// By the call, since its last response.
 	DownloadedBytes int64 `protobuf:"varint,4,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// Names the part, if it is held.
-	Held          uint64 `protobuf:"fixed64,5,opt,name=held,proto3" json:"held,omitempty"`
+	Held uint64 `protobuf:"fixed64,5,opt,name=held,proto3" json:"held,omitempty"`
+	// Its keys have been read from the disk. A node of the sixth release reads only some.
+	ReadBack      bool `protobuf:"varint,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *CompareResponse) GetHeld() uint64 {
 		return x.Held
 	}
 	return 0
+}
+
+func (x *CompareResponse) GetReadBack() bool {
+	if x != nil {
+		return x.ReadBack
+	}
+	return false
 }
 
 // Compared is a diff.Result.
@@ -905,13 +914,14 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x14\n" +
 	"\x05patch\x18\x04 \x01(\x04R\x05patch\x12\x1b\n" +
-	"\tread_back\x18\x05 \x01(\bR\breadBack\"\xc7\x01\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\"\xe4\x01\n" +
 	"\x0fCompareResponse\x12+\n" +
 	"\x06writes\x18\x01 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1c.longshore.internal.ComparedR\x06result\x12)\n" +
 	"\x10downloaded_bytes\x18\x04 \x01(\x03R\x0fdownloadedBytes\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x06R\x04held\"\xf6\x01\n" +
+	"\x04held\x18\x05 \x01(\x06R\x04held\x12\x1b\n" +
+	"\tread_back\x18\x06 \x01(\bR\breadBack\"\xf6\x01\n" +
 	"\bCompared\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.longshore.internal.TotalsR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x02to\x12\x14\n" +

@@ -9,6 +9,8 @@ Each rule is followed by the bugs that taught it.
   - [A restore succeeded on what was planned, and not on what was so](../bugs/success-judged-by-the-plan.md)
 - **Changing a table in place is no exception to a restore's promises.** What is known to be equal saves a download, and never the reading.
   - [A rollback succeeded, and its table could not be read](../bugs/rollback-succeeds-over-rot.md)
+  - [A rollback opened a table whose copies could not be repaired](../bugs/rollback-opens-a-shard-that-cannot-be-repaired.md)
+  - [In a half-done upgrade, a rollback reported a table that nobody had read](../bugs/half-upgraded-rollback-reads-nothing.md)
   - [A promotion succeeded, in silence, while a third copy lacked its point](../bugs/promotion-hides-a-stale-copy.md)
   - [A rollback in place succeeded with 18 empty shards of 20](../bugs/rollback-ends-past-the-bounds.md)
 - **A listing is complete, or an error.** Callers overlook a flag that says "incomplete".

@@ -608,12 +608,18 @@ func TestARollbackDoesNotSucceedIfItsLastCopyRotsAfterTheSwitch(t *testing.T) {
 		c.Run("restore", url, "--replace", "--id", "back", "--detach")
 		away.Kill() // which holds the check up
 		c.Run("restore", url, "--replace", "--id", "back", "--wait", "tables")
+		c.Run("put", data.TableName(0), "\x7f", "later")
 		rotPacks(leader, w)
 		away.Start()
 		expectPaused(c, "back", "has no whole copy")
+		expectPaused(c, "back", "--keep-old damaged/")
 		c.Run("job", "cancel", "back")
 		fails(c, 1, "has not read all their replicas", "job", "wait", "back")
-		c.Run("restore", url, "--replace", "--id", "anew", "--max-pause", "0s")
+		c.Run("restore", url, "--replace", "--id", "anew", "--keep-old", "damaged/")
+		if got := c.Run("get", "damaged/"+data.TableName(0), "\x7f"); got != "later\n" {
+			w.Errorf("the later write is %q", got)
+		}
+		c.Run("table", "drop", "damaged/"+data.TableName(0), "--yes")
 		c.Holds(data, "")
 	})
 }

@@ -102,7 +102,8 @@ func (w *rewinder) checkSpans(ctx context.Context, spans []keys.Span, chosen fun
 }
 
 func (w *rewinder) checkReading(ctx context.Context, r *restore.Reading) error {
-	anew := fmt.Sprintf("to load it anew, which discards its later writes, run `longshore job cancel %s`, and restore it with --max-pause 0s and another --id", w.job.Id)
+	anew := fmt.Sprintf("to load it anew and keep this table with its later writes, run `longshore job cancel %s`, "+
+		"and restore the whole table with --keep-old damaged/ and another --id", w.job.Id)
 	if jobs.Get(w, func(v *health.View) bool { s := v.Shard(r.Shard.Id); return s != nil && v.AllUnreadable(s) }) {
 		return fmt.Errorf("shard %d has no whole copy; %s", r.Shard.Id, anew)
 	} else if err := w.readReplicas(ctx, r); err != nil {
@@ -144,11 +145,15 @@ func (rn *Runner) readReplicas(ctx context.Context, r *restore.Reading) error {
 
 // checksum sends a request to the likeliest leader of a shard.
 func (rn *Runner) checksum(ctx context.Context, s *pb.Shard, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error) {
-	node := jobs.Get(rn, func(v *health.View) string {
-		s := cmp.Or(v.Shard(s.Id), s)
-		leader, _ := v.Leader(s)
-		return cmp.Or(leader, s.Member(s.Leader)).GetNode()
-	})
+	return rn.checksumAt(ctx, jobs.Get(rn, func(v *health.View) string { return likelyLeader(v, cmp.Or(v.Shard(s.Id), s)).GetNode() }), request)
+}
+
+func likelyLeader(v *health.View, s *pb.Shard) *pb.Replica {
+	leader, _ := v.Leader(s)
+	return cmp.Or(leader, s.Member(s.Leader))
+}
+
+func (rn *Runner) checksumAt(ctx context.Context, node string, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error) {
 	ctx, conn, end := rn.Reach(ctx, node)
 	defer end()
 	return pb.NewReplicasClient(conn).Checksum(ctx, request)
