@@ -27,6 +27,7 @@ type fakeCatalog struct {
 	forks     []*pb.Fork
 	revision  uint64
 	tableMark uint64
+	freezes   uint64
 	version   uint32 // the cluster's; 0 stands for the oldest
 	shards    map[uint64]*pb.Shard
 	tables    map[string]*api.LocateResponse // nil while being restored
@@ -109,7 +110,7 @@ func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Ord
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, TableMark: c.tableMark, Probes: c.probes}
-	orders.RequiredVersion, orders.Version = c.version, c.version
+	orders.RequiredVersion, orders.Version, orders.Freezes = c.version, c.version, c.freezes
 	orders.Terms = []*pb.Term{{Id: 1}} // a repeat does no harm
 	orders.DoneGensFrom, orders.RecoveredGen, orders.ExactEnds = c.upgradedAt, c.upgradedAt, c.upgradedAt > 0
 	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}

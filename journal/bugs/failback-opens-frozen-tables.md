@@ -6,4 +6,4 @@
 - **Fix.** A node says `FROZEN` only if its orders are at least as late as the table's version. Otherwise it says that it is behind, and the client tries again.
 - **Rejected.** Opening the tables once all nodes have heard would let one stuck node hold up a promotion.
 - **Cost.** A node of a frozen cluster that restarts while the catalog is down may refuse writes as unavailable, and not as frozen.
-- **Test.** `TestNoWriteAfterAFailbackIsToldOfItsFreeze`.
+- **Test.** `TestATableThatOpensAsAFreezeEndsIsNotCalledFrozen`.

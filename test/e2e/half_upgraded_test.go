@@ -12,7 +12,8 @@ import (
 func (o *operator) rotUnderNewCoordinators(old *operator) {
 	o.Helper()
 	for _, p := range o.processes().Coordinators() {
-		old.roll(binary, p.Name)
+		old.restartWith(binary, p.Name)
+		old.awaitRejoined(p.Name, "cluster_frozen")
 	}
 	for _, node := range nodeNames(3) {
 		packs, err := filepath.Glob(filepath.Join(o.dir, node, "packs/*.pack"))

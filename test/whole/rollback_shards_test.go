@@ -82,42 +82,22 @@ func TestARangeIsNotOpenedInAShardWhoseCopiesHaveRottedApart(t *testing.T) {
 	})
 }
 
-func TestNoWriteAfterAFailbackIsToldOfItsFreeze(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		s, c := follow(w)
-		s.Run("freeze")
-		s.addPoint()
-		next := promoted(s, c, "standby")
-		next.Run("freeze")
-		next.addPoint()
-		s.Run(append([]string{"restore", s.url}, failBack...)...)
-		time.Sleep(5 * time.Second)
-		leader := whole.Machines{s.Machine(listShards(s.Cluster)[0].Leader)}
-		mend := w.Network.Cut(s.Coordinators().Hosts(), leader.Hosts()) // so the tables open before it has its orders
-		promotion := s.Start("job", "promote", "standby", "--now")
-		s.Run("table", "wait", "a")
-		put := s.Start("put", "a", "key", "later")
-		time.Sleep(time.Second)
-		mend()
-		put.Succeeds()
-		promotion.Succeeds()
-	})
-}
-
 func TestAPromotionNamesOnlyTheCopyThatHangs(t *testing.T) {
+	if !whole.SlowDisks {
+		t.Skip("needs the flags of slowdisks.sh")
+	}
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
 		time.Sleep(10 * time.Second)
 		slow := c.Nodes().Without(whole.Machines{c.Machine(listShards(c)[0].Leader)})[0]
-		slow.SetRate(10 << 10)
-		s.putMany("a", 40, 10<<10, true)
 		s.Run("freeze")
 		s.addPoint()
+		awaitJob(c, at(s.newest))
+		defer slow.FreezeDisk()()
 		c.Run("job", "promote", "standby")
 		if behind := jobNamed(c, "standby").Following.NodesBehind; !slices.Equal(behind, []string{slow.Name}) {
 			w.Errorf("%s is slow, and the job names %v", slow.Name, behind)
 		}
-		slow.SetRate(0)
 	})
 }
 
