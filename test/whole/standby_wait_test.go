@@ -1,6 +1,7 @@
 package whole_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,20 @@ func TestAWaitOnAStandbyOutlastsChangesAtTheSource(t *testing.T) {
 		next.Run("job", "promote", "standby")
 		for _, wait := range waits {
 			wait.Succeeds()
+		}
+	})
+}
+
+func TestARepeatedFailbackNamesTheTablesThatStay(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, next := newSource(w, "old"), w.NewCluster("new", 3)
+		s.Run("backup", "--repo", s.url)
+		next.Run("table", "create", "its-own")
+		for range 2 {
+			status, stdout, stderr := next.Start("restore", s.url, "--follow", "--replace", "--id", "standby").Wait()
+			if said := stdout + stderr; status != 0 || !strings.Contains(said, "stay as they are") || !strings.Contains(said, "its-own") {
+				w.Errorf("it exited with %d, and said:\n%s", status, said)
+			}
 		}
 	})
 }

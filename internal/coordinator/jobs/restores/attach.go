@@ -35,7 +35,7 @@ func (rn *Runner) attach(ctx context.Context, r *api.RestoreRequest, locate func
 		return job, &api.RestoreResponse{Warnings: job.Warnings, Unreadable: job.Unreadable}, nil
 	}
 	if r.Follow {
-		return job, &api.RestoreResponse{Attached: true}, jobs.Get(rn, func(*health.View) error { return checkFollows(job, r) })
+		return job, &api.RestoreResponse{Attached: true, Warnings: job.Warnings}, jobs.Get(rn, func(*health.View) error { return checkFollows(job, r) })
 	}
 	response, err := rn.join(ctx, job, r, locate)
 	return job, response, err

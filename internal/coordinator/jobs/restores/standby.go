@@ -38,6 +38,7 @@ func (s *submission) openStandby(ctx context.Context) (*pb.JobRecord, *api.Resto
 	if err != nil {
 		return nil, nil, err
 	}
+	job.Warnings = warnings // for a repeat of the command, if this answer is lost
 	response := &api.RestoreResponse{Unreadable: s.found.unreadable, Warnings: warnings}
 	err = s.planInTurn(func() error {
 		if repeated, attached, err := s.attach(ctx, s.r, func() (located, error) { return s.found, nil }); repeated != nil || err != nil {
