@@ -26,7 +26,7 @@ func checkMounted(old *pb.NodeRecord, h *pb.Hello) error {
 
 // mountPointOf returns what a node's record may say of its mount point. The caller holds the lock.
 func (l *leader) mountPointOf(h *pb.Hello) string {
-	if min(l.view.Version(), l.versions.InUse()) < knowsMountPoints {
+	if l.view.Version() < knowsMountPoints || l.versions.InUse() < knowsMountPoints {
 		return ""
 	}
 	return h.Place.GetMountPoint()

@@ -164,9 +164,13 @@ func (m *Move) standBy(ctx context.Context) error {
 }
 
 func (m *Move) follow(ctx context.Context, r *api.RestoreRequest) error {
+	var response *api.RestoreResponse
 	r.Url, r.Id, r.Follow, r.ShardSize, r.Token = under(m.new.Store, repoName), standbyID, true, shardSize, rand.Uint64()
-	if err := workload.RetryCommand(ctx, &r.Token, func() error { _, err := m.new.admin.Restore(ctx, r); return err }); err != nil {
+	if err := workload.RetryCommand(ctx, &r.Token, func() (err error) { response, err = m.new.admin.Restore(ctx, r); return err }); err != nil {
 		return fmt.Errorf("start the standby: %w", err)
+	}
+	if r.DiscardWrites {
+		return m.dropLeftovers(ctx, response.Warnings)
 	}
 	return nil
 }
@@ -202,20 +206,13 @@ func (m *Move) Reverse(ctx context.Context, revive func() error) error {
 	if err != nil {
 		return fmt.Errorf("cancel the old cluster's jobs: %w", err)
 	}
-	if err := m.follow(ctx, &api.RestoreRequest{Replace: true, DiscardWrites: lost}); err != nil || !lost {
-		return err
-	}
-	return m.dropLeftovers(ctx)
+	return m.follow(ctx, &api.RestoreRequest{Replace: true, DiscardWrites: lost})
 }
 
 // dropLeftovers drops the tables that a lost cluster made after its last point, as an operator would once the standby has
 // named them. One that stays unnamed, or stays after a planned move, fails the move when its name is next used.
-func (m *Move) dropLeftovers(ctx context.Context) error {
-	job, err := m.new.await(ctx, standbyID, hasPoint)
-	if err != nil {
-		return err
-	}
-	for _, warning := range job.Warnings {
+func (m *Move) dropLeftovers(ctx context.Context, warnings []string) error {
+	for _, warning := range warnings {
 		_, list, found := strings.Cut(warning, "they are not known to be the repository's: ")
 		if !found {
 			continue
