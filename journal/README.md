@@ -75,6 +75,9 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What prunes and copies read](restore/what-prunes-and-copies-read.md)
 - [Late requests](restore/late-requests.md)
 - [Every unfinished shard has a reason, and every simulation ends healed](restore/what-a-shard-waits-for.md)
+- [What a repository can prove](restore/what-a-repository-proves.md)
+- [Finding every object without lengthening a move](restore/searching-ahead-of-a-freeze.md)
+- [A rollback reads every pair, and skips only downloads](restore/rollback-reads-everything.md)
 
 ## The cluster
 
@@ -129,6 +132,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Recovering a shard whose parts are on different nodes](cluster/recovering-in-parts.md)
 - [Two worlds that look alike](cluster/worlds-that-look-alike.md)
 - [One verdict for each disk, node and shard](cluster/verdicts.md)
+- [What a panic in the coordinator ends](cluster/surviving-panics.md)
+- [What no rule can tell, and what was fixed instead](cluster/what-cannot-be-told.md)
 
 ## Scale
 
@@ -211,3 +216,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Why the seeded test of repositories missed four bugs](testing/chains-of-copies.md)
 - [What became of the faults that were known at the fourth release](testing/outcomes.md)
 - [Which test guards each of the fifth release's wrong answers](testing/tests-of-the-cures.md)
+- [`import` does not guess how cells are quoted](testing/import-without-guessing.md)
+- [What `import` can and cannot tell about a partial input](testing/what-import-cannot-see.md)
+- [Two changes to the fault tests' operator](testing/harness-after-the-cures.md)
+- [What the root cures cost](testing/cost-of-the-root-cures.md)

@@ -627,3 +627,99 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Discarding a drill's writes deleted the cluster's own tables](drill-deletes-the-clusters-own-tables.md)
 - [A drill took the repository over](drill-used-an-old-promotion.md)
 - [A promotion reported a recovered shard's old pairs as its point](promotion-after-a-recovery.md)
+- [An object without the key chose an old point](altered-history-chooses-an-old-point.md)
+- [`--as-of` gave a replaced cluster's point](as-of-infers-who-served.md)
+- [`--as-of` passed the end of a copy](as-of-passes-the-end-of-a-copy.md)
+- [A copy of a cluster's disks released the hold of the original's restore](clone-releases-a-restores-hold.md)
+- [`backups copy` did not mend a damaged root](copy-leaves-a-damaged-root.md)
+- [`backups copy` succeeded without the points that were set aside](copy-leaves-out-set-aside-points.md)
+- [`CreateTable` said that a table existed, and `Put` then said that it did not](created-table-exists-and-does-not.md)
+- [A drop of listed tables deleted one that had been rolled back since](drop-by-id-drops-a-replacement.md)
+- [Drops of other tables made a rollback close its table again and again](drops-keep-a-rollback-closing.md)
+- [An early take-over hid the tables that were not restored](early-take-over-hides-tables.md)
+- [`load` and `import` took an export without its middle](export-without-its-middle.md)
+- [A failback deleted tables of the cluster's own](failback-deletes-own-tables.md)
+- [After a failback, the first writes were told that the cluster was frozen](failback-opens-frozen-tables.md)
+- [A failback advised discarding writes that it could not check](failed-check-advises-a-discard.md)
+- [A clock that ran fast had a standing backup delete points that its rules should keep](fast-clock-expires-points.md)
+- [A folder's name hid the key's column](folder-hides-the-key-column.md)
+- [A replaced cluster went on once its repository was put back from an old copy](former-owner-returns-with-plain-objects.md)
+- [`freeze` failed after its wait, beside an application that created and dropped tables](freeze-forgets-its-token.md)
+- [The last backup of a planned move succeeded, and could not be restored](frozen-backup-names-a-missing-file.md)
+- [A frozen cluster finished creating a table](frozen-cluster-creates-a-table.md)
+- [A planned move left a large new table behind](frozen-point-lacks-a-new-table.md)
+- [A rollback to a partial point changed only part of a group](group-returns-to-a-partial-point.md)
+- [Beside one older node, a multi-get still mixed both sides of a rollback](half-upgraded-multi-get-mixes.md)
+- [In a half-done upgrade, a rollback reported a table that nobody had read](half-upgraded-rollback-reads-nothing.md)
+- [`--bad-rows` set a hole aside as one row](hole-set-aside-as-one-row.md)
+- [`import` cut a cell at a CR between commas](import-cuts-a-cell-at-a-cr.md)
+- [`import` dropped the column of `day=monday`](import-drops-a-partition.md)
+- [`import` dropped an empty row whose folder gave its key](import-drops-a-partitions-empty-row.md)
+- [`import` dropped rows whose key was white space](import-drops-white-space.md)
+- [`import` failed in an immutable container](import-in-an-immutable-container.md)
+- [One apostrophe made all of ClickHouse's escapes text](import-misreads-clickhouse.md)
+- [`import` misread MySQL's CSV](import-misreads-mysqls-csv.md)
+- [`import` stored Spark's quotes and escapes as text](import-misreads-spark.md)
+- [`import` missed a file that a commit lists](import-misses-a-committed-file.md)
+- [`import` mixed two versions of a file](import-mixes-versions.md)
+- [`import` failed on objects that Google's store decompresses](import-of-gzip-encoded-objects.md)
+- [`import` read files that a Databricks job had overwritten](import-reads-uncommitted-files.md)
+- [`import` passed over a failed export in a folder](import-skips-a-failed-export.md)
+- [`import` left out objects with two slashes in their names](import-skips-odd-names.md)
+- [`import` took a file that was cut at an escaped line break](import-takes-a-cut-at-an-escape.md)
+- [`import` took a download that a gateway had cut](import-takes-a-short-download.md)
+- [`import` took a range of a replaced object](import-takes-a-stale-range.md)
+- [Two joined exports passed without the piece between them](joined-exports-lose-a-piece.md)
+- [After a failback, a replica that lagged at the promotion spoiled every later point](lagging-replica-spoils-the-first-point.md)
+- [A standby's late replicas called a sound backup damaged](late-replica-meets-later-totals.md)
+- [After a history was lost, a prune deleted the last point before a recovery](lost-history-forgets-a-recovery.md)
+- [`--bad-rows` set 49,998 rows aside as one](many-rows-set-aside-as-one.md)
+- [A monitor saw the keys that bound a rollback](monitor-sees-a-rollbacks-keys.md)
+- [A planned move hung beside a standing backup with a selection](move-beside-a-selective-backup.md)
+- [One multi-get returned keys from before a rollback and from after it](multi-get-mixes-two-tables.md)
+- [An object inside a broken record became a row](nested-object-becomes-a-row.md)
+- [Large objects, and small ones that unpack, took gigabytes](objects-exhaust-memory.md)
+- [One odd history entry crashed each leader, again after every restart](odd-history-crashes-the-leaders.md)
+- [A node on an old disk forgot a freeze, and the frozen cluster acknowledged a write](old-disk-forgets-a-freeze.md)
+- [An old `_SUCCESS` vouched for later files](old-marker-vouches-for-later-files.md)
+- [A promoted cluster became its own repository's standby](owner-follows-its-own-repository.md)
+- [One wrong bit in a Parquet file exhausted memory](parquet-exhausts-memory.md)
+- [A standing backup's partial point looked whole](partial-point-looks-whole.md)
+- [A plain gRPC client that sent no header could reach another cluster](plain-client-names-no-cluster.md)
+- [`backup --repo` succeeded with a point that was in another store](point-in-another-store.md)
+- [After a power cut, `status` hid the failover](power-cut-hides-a-failover.md)
+- [A promotion succeeded, in silence, while a third copy lacked its point](promotion-hides-a-stale-copy.md)
+- [One slow copy made a promotion name all three](promotion-names-sound-copies.md)
+- [A promotion took a copy for the repository](promotion-takes-a-copy-for-the-repository.md)
+- [Prunes deleted the last point before `recover --shard`](prune-deletes-the-point-before-a-recovery.md)
+- [A prune deleted the last sound point after a new leader had resumed a backup](prune-trusts-a-resumed-point.md)
+- [A rollback of a range closed its table again and again](range-is-closed-for-ever.md)
+- [After `recover --shard`, a standby and a prune deleted the last copies of acknowledged writes](recovery-rolls-the-points-back.md)
+- [A `--take-over` that was refused had taken the repository over](refused-take-over-takes-effect.md)
+- [With a relative path, a backup went beneath an unmounted share](relative-path-misses-its-share.md)
+- [A restore revoked one of the cluster's own nodes while that was stopped](restore-revokes-a-stopped-node.md)
+- [A rollback in place succeeded with 18 empty shards of 20](rollback-ends-past-the-bounds.md)
+- [`--ready-copies 3` had no effect on a rollback](rollback-ignores-ready-copies.md)
+- [A rollback opened a table whose copies could not be repaired, and then advised discarding writes](rollback-opens-a-shard-that-cannot-be-repaired.md)
+- [A rollback succeeded, and its table could not be read](rollback-succeeds-over-rot.md)
+- [A rollback voided a promotion's take-over](rollback-voids-a-take-over.md)
+- [After a rollback, the manual gave the wrong names for saved copies](saved-copies-have-other-ids.md)
+- [A scan went on across a failback](scan-crosses-a-failback.md)
+- [A second standby hid a promotion](second-standby-hides-a-promotion.md)
+- [One slow answer had a lagging address's 404 count as final for 30 s](slow-address-is-left-out.md)
+- [A manifest of 1 MB took the leading coordinator to 2.2 GB](small-manifest-makes-a-huge-plan.md)
+- [`import` called sound Parquet files damaged](sound-parquet-called-damaged.md)
+- [The `Source` line was no proof](source-line-is-no-proof.md)
+- [`status` advised taking over from a cluster that served](status-advises-ousting-a-server.md)
+- [`status` called a point good in which the cluster had just missed an object](status-calls-a-damaged-point-good.md)
+- [`status` said that nothing was wrong while a shard that had lost a copy elected a leader](status-hides-a-copy-lost-in-an-election.md)
+- [`status` hid a waiting promotion](status-hides-a-waiting-promotion.md)
+- [A frozen cluster refused a create with the reason for a taken name](table-refusals-lose-their-reason.md)
+- [A limited client could get the answer to another caller's change](token-brings-anothers-answer.md)
+- [Two recoveries around one backup kept only one point](two-recoveries-keep-one-point.md)
+- [Until `upgrade finish`, a promotion named no copy that lacked its point](unfinished-upgrade-silences-a-promotion.md)
+- [A misspelt node name crashed each leader](unknown-node-crashes-the-leaders.md)
+- [A take-over of another repository ruled out recent times](unrelated-take-over-rules-out-times.md)
+- [`table wait` passed half of a tenant if it began after the cancel](wait-begun-after-a-cancel.md)
+- [A wait for a standby's tables failed when the source changed](wait-on-a-standby-fails.md)
+- [In an outage, a writer waited one timeout for every 16 tables](writer-waits-for-each-table.md)

@@ -6,7 +6,7 @@ Each rule is followed by the bugs that taught it.
   - [A mistyped URL was taken for a folder, or for another prefix](../bugs/mistyped-url.md)
   - [`[[:digit:]]` in a glob silently meant something else](../bugs/named-class-in-a-glob.md)
   - [Removing a dead coordinator removed a sound node of the same name](../bugs/namesakes.md)
-- **Every byte of one version of an input is imported, set aside or named as skipped.** [A form is stated, not guessed](../import-without-guessing.md).
+- **Every byte of one version of an input is imported, set aside or named as skipped.** [A form is stated, not guessed](../testing/import-without-guessing.md).
   - [`--bad-rows` set 49,998 rows aside as one](../bugs/many-rows-set-aside-as-one.md)
   - [`import` left out objects with two slashes in their names](../bugs/import-skips-odd-names.md)
   - [`import` mixed two versions of a file](../bugs/import-mixes-versions.md)

@@ -63,3 +63,9 @@ Each rule is followed by the bugs that taught it.
   - [A misspelt node name crashed each leader](../bugs/unknown-node-crashes-the-leaders.md)
   - [One odd history entry crashed each leader, again after every restart](../bugs/odd-history-crashes-the-leaders.md)
   - [Large objects, and small ones that unpack, took gigabytes](../bugs/objects-exhaust-memory.md)
+- **While something changes, every reader waits or says so.** A passing state is none of the lasting ones.
+  - [`CreateTable` said that a table existed, and `Put` then said that it did not](../bugs/created-table-exists-and-does-not.md)
+  - [A frozen cluster finished creating a table](../bugs/frozen-cluster-creates-a-table.md)
+  - [`status` said that nothing was wrong while a shard that had lost a copy elected a leader](../bugs/status-hides-a-copy-lost-in-an-election.md)
+  - [A frozen cluster refused a create with the reason for a taken name](../bugs/table-refusals-lose-their-reason.md)
+  - [`table wait` passed half of a tenant if it began after the cancel](../bugs/wait-begun-after-a-cancel.md)

@@ -48,3 +48,7 @@ Each rule is followed by the bugs that taught it.
   - [An overload outlasted its cause](../scale/overload.md)
 - **A shared flag can change between two readings.** The second must not rely on the first.
   - [A node crashed when three disks filled at the same moment](../bugs/full-leader-finds-no-successor.md)
+- **A replica may be behind, or go back.** What it has stored counts once it is witnessed, and what it applies next may be old.
+  - [A node on an old disk forgot a freeze, and the frozen cluster acknowledged a write](../bugs/old-disk-forgets-a-freeze.md)
+  - [After a failback, a replica that lagged at the promotion spoiled every later point](../bugs/lagging-replica-spoils-the-first-point.md)
+  - [A standby's late replicas called a sound backup damaged](../bugs/late-replica-meets-later-totals.md)

@@ -3,8 +3,8 @@
 ## The problem
 
 Between tabs, the reader tried each row in three forms, and a row that fitted only one settled the file's. Six independent tests found a way to mislead it, each after a fix for the last:
-[stray quotes](bugs/database-tsv-loses-rows.md), [escaped separators](bugs/import-still-misreads-databases.md), [a CR](bugs/import-drops-a-carriage-return.md), [a leading CR](bugs/import-drops-a-leading-cr.md),
-[Spark](bugs/import-misreads-spark.md) and [ClickHouse](bugs/import-misreads-clickhouse.md). Ruling forms out proves the last one only if the list is complete, and it never was.
+[stray quotes](../bugs/database-tsv-loses-rows.md), [escaped separators](../bugs/import-still-misreads-databases.md), [a CR](../bugs/import-drops-a-carriage-return.md), [a leading CR](../bugs/import-drops-a-leading-cr.md),
+[Spark](../bugs/import-misreads-spark.md) and [ClickHouse](../bugs/import-misreads-clickhouse.md). Ruling forms out proves the last one only if the list is complete, and it never was.
 
 ## The rule
 

@@ -8,11 +8,11 @@ A review listed ways in which `import` succeeds with rows missing or altered. Ea
 |---|---|---|
 | A file that is cut short, beside Redshift's manifest | Its `content_length`, which was ignored | `TestAFolderMustHaveTheFilesThatItsManifestLists` |
 | Text that is cut within a row, as `spark`, `backslash` or `csv-null` | Those programs end every row | `TestAProgramsFileThatEndsWithinALineIsCutShort` |
-| [A download that is cut](bugs/import-takes-a-short-download.md) | The listed size | `TestADownloadThatEndsEarlyIsRefused` |
-| [An export that lacks lines](bugs/export-without-its-middle.md) | Its count | `TestAnExportWithoutSomeOfItsMiddleIsRefused` |
+| [A download that is cut](../bugs/import-takes-a-short-download.md) | The listed size | `TestADownloadThatEndsEarlyIsRefused` |
+| [An export that lacks lines](../bugs/export-without-its-middle.md) | Its count | `TestAnExportWithoutSomeOfItsMiddleIsRefused` |
 | A failed append under an earlier job's `_SUCCESS` | One of Spark's jobs has only files as old as the marker, and another has a later one | `TestAnEarlierJobsMarkerDoesNotVouchForALaterJob` |
 | A partition of a table whose log may not be listed | The log's usual objects, read by name. On a disk, the log's folder itself | `TestATablesLogIsFoundWithoutTheRightToListIt` |
-| [A damaged Parquet schema](bugs/parquet-exhausts-memory.md) | Each chunk repeats its column's name, type and depth | `TestParquetThatOtherProgramsWrote` |
+| [A damaged Parquet schema](../bugs/parquet-exhausts-memory.md) | Each chunk repeats its column's name, type and depth | `TestParquetThatOtherProgramsWrote` |
 
 Refusing every file that is later than `_SUCCESS` would be simpler. But `aws s3 sync` and the like copy in order of name, which writes the marker first, so it would refuse most copies of a sound folder.
 A job that leaves the marker alone, as Spark's dynamic overwrite of partitions does, now needs `--assume-finished`.
