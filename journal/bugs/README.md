@@ -723,3 +723,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`table wait` passed half of a tenant if it began after the cancel](wait-begun-after-a-cancel.md)
 - [A wait for a standby's tables failed when the source changed](wait-on-a-standby-fails.md)
 - [In an outage, a writer waited one timeout for every 16 tables](writer-waits-for-each-table.md)
+- [`import` made a row of a blank line](import-makes-a-row-of-a-blank-line.md)
+- [An object inside a broken record still became a row](nested-object-still-becomes-a-row.md)
+- [`import` cut a cell at an LF among CRLF line ends](backslash-with-crlf-cuts-a-cell.md)

@@ -14,6 +14,7 @@ Each rule is followed by the bugs that taught it.
   - [Two joined exports passed without the piece between them](../bugs/joined-exports-lose-a-piece.md)
   - [`import` took a range of a replaced object](../bugs/import-takes-a-stale-range.md)
   - [`import` dropped an empty row whose folder gave its key](../bugs/import-drops-a-partitions-empty-row.md)
+  - [`import` made a row of a blank line](../bugs/import-makes-a-row-of-a-blank-line.md)
   - [`import` misread MySQL's CSV](../bugs/import-misreads-mysqls-csv.md)
   - [`import` cut a cell at a CR between commas](../bugs/import-cuts-a-cell-at-a-cr.md)
   - [`import` took a file that was cut at an escaped line break](../bugs/import-takes-a-cut-at-an-escape.md)

@@ -33,7 +33,7 @@ func TestAnObjectInsideABrokenRecordIsNoRow(t *testing.T) {
 }
 
 func TestAnEmptyRowIsKeptIfItsFolderGivesItAKey(t *testing.T) {
-	dir := writeFolder(t, map[string]string{"id=a/1.csv": "v,w\n,\n\n", "id=b/1.csv": "v\n\n", "day=1/1.csv": "id,v\nc,\n,\n"})
+	dir := writeFolder(t, map[string]string{"id=a/1.csv": "v,w\n,\n\n", "id=b/1.csv": "v\n\"\"\n", "day=1/1.csv": "id,v\nc,\n,\n"})
 	wantTable(t, list(t, dir), keyedBy("id"), map[string]string{"a": `{"v":"","w":"","id":"a"}`, "b": `{"v":"","id":"b"}`, "c": `{"id":"c","v":"","day":"1"}`})
 }
 

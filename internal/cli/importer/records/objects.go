@@ -22,11 +22,12 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 	var marks jsonl.Marks
 	var lastLine int64   // of the last record
 	var brokenLine int64 // of the last record that was set aside for bad JSON
+	var openLine int64   // of the last such record that left a bracket open
 	for told := false; ; {
 		object, err := nextRecord(decoder)
 		if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 			if brokenLine > 0 && lines.continuesAt(decoder.InputOffset()) {
-				return lineError(brokenLine, fmt.Errorf("the record has bad JSON and may go on past line %d, so it is not set aside", lastLine))
+				return mayGoOn(brokenLine, lastLine)
 			}
 			line, cause := lines.lineAfter(decoder.InputOffset()), errors.New("the JSON is cut short")
 			if !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -35,8 +36,13 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 			if request.SetAside == nil || decoder.StackDepth() > 0 || line == lastLine || errors.Is(err, io.ErrUnexpectedEOF) {
 				return lineError(line, cause)
 			}
-			if err := lines.setAsideRecord(request.SetAside, cause); err != nil {
+			switch open, err := lines.setAsideRecord(request.SetAside, cause); {
+			case err != nil:
 				return err
+			case open < 0 && openLine > 0:
+				return mayGoOn(openLine, lastLine)
+			case open > 0:
+				openLine = line
 			}
 			brokenLine = line
 			decoder.Reset(lines)
@@ -74,6 +80,11 @@ func readObjects(in io.Reader, encoding jsonl.Encoding, request *Request) error 
 			return err
 		}
 	}
+}
+
+// mayGoOn refuses a broken record, of which the records that were read after it may be parts.
+func mayGoOn(line, lastLine int64) error {
+	return lineError(line, fmt.Errorf("the record has bad JSON and may go on past line %d, so it is not set aside", max(line, lastLine)))
 }
 
 // nextRecord returns the next value, passing over the brackets of outermost arrays.
@@ -126,22 +137,30 @@ func (c *lineCounter) peekLine(offset int64) int64 {
 }
 
 // setAsideRecord sets aside each line of the pending text, up to the next that begins with a brace.
-// Reading starts again there, at offset 0.
-func (c *lineCounter) setAsideRecord(setAside jsonl.SetAside, cause error) error {
+// Reading starts again there, at offset 0. It returns how many more brackets those lines open than close.
+func (c *lineCounter) setAsideRecord(setAside jsonl.SetAside, cause error) (open int, _ error) {
 	c.unread = 0
 	for first := true; ; first = false {
 		line, err := c.firstLine()
 		switch {
 		case err != nil:
-			return err
+			return 0, err
 		case len(line) == 0 || !first && line[0] == '{':
 			c.offset, c.unread = 0, c.pending.Len()
-			return nil
+			return open, nil
 		case line[len(line)-1] != '\n': // the file may be cut short
-			return lineError(c.lines+1, cause)
+			return 0, lineError(c.lines+1, cause)
 		case len(bytes.TrimSpace(line)) > 0:
 			if err := setAside.TryJSON(c.lines+1, line, cause); err != nil {
-				return err
+				return 0, err
+			}
+		}
+		for _, b := range line {
+			switch b {
+			case '{', '[':
+				open++
+			case '}', ']':
+				open--
 			}
 		}
 		c.lineAt(c.offset + int64(len(line)))

@@ -146,6 +146,7 @@ func (r *rowReader) readEscaped(rest []byte) (_ []byte, err error) {
 			return nil, err
 		}
 		c := rest[1]
+		r.endsInEscapedCRLF = string(rest[1:]) == "\r\n"
 		if rest = rest[2:]; len(rest) == 0 && (c == '\n' || c == '\r') {
 			if rest, err = r.nextLine(); errors.Is(err, io.EOF) {
 				return nil, lineError(r.lines, errors.New("the file ends with a line break inside a cell, so it is cut short"))
