@@ -6,3 +6,5 @@
 - **Fix.** A download that ends at another size fails. A named object whose reads state no size gets one from a listing. The same empty answer also passed for S3's to a write, which had stored nothing. That now needs an ETag or a request id.
 - **Cost.** None. If a gateway drops both the length and the range, and listing is denied, nothing gives the size.
 - **Tests.** `TestADownloadThatEndsEarlyIsRefused`, `TestAGatewaysEmptyAnswerToAWriteIsPassingTrouble`.
+
+**A regression of that fix,** found by an older reproduction. A backup to a store that answers writes with neither header never ended. Such a write is now read back and compared, which costs only those stores (`TestAWriteWhoseAnswerProvesNothingIsReadBack`).

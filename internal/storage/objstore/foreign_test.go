@@ -57,6 +57,20 @@ func TestAGatewaysEmptyAnswerToAWriteIsPassingTrouble(t *testing.T) {
 	}
 }
 
+func TestAWriteWhoseAnswerProvesNothingIsReadBack(t *testing.T) {
+	objstoretest.SetEnv(t)
+	s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); r.Method == http.MethodGet {
+			_, _ = w.Write([]byte{0, 1})
+		}
+	}))
+	for body, stored := range map[string]bool{"\x00\x01": true, "\x00\x02": false} {
+		if err := s.Put(t.Context(), "x", strings.NewReader(body)); (err == nil) != stored {
+			t.Errorf("a write of %q gave %v", body, err)
+		}
+	}
+}
+
 func TestAListingWithoutTokensGoesOnFromItsLastKey(t *testing.T) {
 	objstoretest.SetEnv(t)
 	keys := []string{"data/a", "data/b", "data/c"}

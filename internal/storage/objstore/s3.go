@@ -1,9 +1,11 @@
 package objstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
@@ -186,10 +188,33 @@ func (s *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, mode
 		request.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(sum))
 	}
 	reply, err := s.client.PutObject(ctx, request, knownPayloadHash(ctx)...)
-	if err == nil && (hasBody(reply.ResultMetadata) || !acknowledges(reply.ResultMetadata)) {
+	if err == nil && hasBody(reply.ResultMetadata) {
 		err = errForeignAnswer
+	} else if err == nil && !acknowledges(reply.ResultMetadata) {
+		return s.checkHolds(ctx, key, body)
 	}
 	return sdkRefusal(err)
+}
+
+// checkHolds proves a write by reading it back, when its answer could have been anyone's.
+func (s *s3Bucket) checkHolds(ctx context.Context, key string, body io.ReadSeeker) error {
+	if _, err := body.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	want, err := checksum(sha256.New(), body)
+	if err != nil {
+		return err
+	}
+	stored, err := s.get(ctx, key, 0, -1)
+	if err != nil {
+		return errForeignAnswer // and not that error, which would pass for the write's own
+	}
+	defer stored.Close()
+	got := sha256.New()
+	if _, err := io.Copy(got, stored); err != nil || !bytes.Equal(got.Sum(nil), want) {
+		return errForeignAnswer
+	}
+	return nil
 }
 
 type sha256Key struct{}
