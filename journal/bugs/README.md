@@ -726,3 +726,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`import` made a row of a blank line](import-makes-a-row-of-a-blank-line.md)
 - [An object inside a broken record still became a row](nested-object-still-becomes-a-row.md)
 - [`import` cut a cell at an LF among CRLF line ends](backslash-with-crlf-cuts-a-cell.md)
+- [A request's error lost the catalog's advice, now and then](deadline-hides-the-catalogs-answer.md)

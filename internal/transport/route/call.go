@@ -171,7 +171,10 @@ func (c *call) locate(ctx context.Context) error {
 	if c.route != nil {
 		return nil
 	}
-	c.blame("the catalog", err)
+	const who = "the catalog"
+	if ctx.Err() == nil || !strings.HasPrefix(c.cause, who) { // a look-up that the deadline cut short says less than the last
+		c.blame(who, err)
+	}
 	return errAgain
 }
 
