@@ -7,3 +7,5 @@
 - **Options that lost.** A refusal in a frozen cluster comes after the outage has begun. To take the job's patterns always would shrink a scheduled backup unnoticed. To let readers accept the narrower points would drop tables from a standby that has applied the wider one.
 - **Cost.** A backup of all tables into such a repository needs `--tables '*'`. A repository that already has a wider point still refuses the narrower ones.
 - **Test.** `TestAMoveAndItsFailbackWorkBesideASelectiveStandingBackup`.
+
+**A regression of that fix,** found by another independent test. The inherited patterns were checked as a new job's, so the last backup was refused, with the cluster frozen, once one of their tables had been dropped. Patterns that a standing backup is using need not match (`TestAMoveWorksAfterATableThatTheStandingBackupNamesIsDropped`).

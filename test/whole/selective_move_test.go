@@ -40,3 +40,20 @@ func TestAMoveAndItsFailbackWorkBesideASelectiveStandingBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveWorksAfterATableThatTheStandingBackupNamesIsDropped(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		old, next := newSource(w, "old"), w.NewCluster("new", 3)
+		old.put("orders", "k", "v")
+		old.put("gone", "k", "v")
+		old.Run("backup", "--repo", old.url, "--every", "3s", "--tables", "orders", "--tables", "gone")
+		next.Run("restore", old.url, "--follow", "--id", "standby")
+		old.Run("table", "drop", "gone", "--yes")
+		old.Run("put", "orders", "k", "last")
+		old.Run("freeze")
+		old.Run("backup", "--repo", old.url)
+		old.Run("backup", "--repo", old.url, "--full")
+		next.Run("job", "promote", "standby")
+		mentions(w, next.Run("get", "orders", "k"), "last")
+	})
+}

@@ -80,8 +80,9 @@ type census struct {
 
 // NewPlan plans a backup of the ready tables that match any of the request's patterns,
 // or of all if there is none. Unless the error is Refused, it is worth trying again.
-func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
-	p, err := Survey(layout, b)
+// Each pattern must match a table, unless the patterns are those that a standing backup has been using.
+func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord, inUse ...string) (*Plan, error) {
+	p, err := Survey(layout, b, inUse...)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
 }
 
 // Survey is [NewPlan] without the pieces.
-func Survey(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
+func Survey(layout *catalog.Catalog, b *pb.BackupRecord, inUse ...string) (*Plan, error) {
 	p, globs, err := emptyPlan(layout, b.Request)
 	if err != nil {
 		return nil, err
@@ -108,7 +109,8 @@ func Survey(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
 			names = append(names, t.Name)
 		}
 	}
-	if err := globs.CheckMatched(slices.Values(slices.AppendSeq(names, maps.Values(p.excluded)))); err != nil && !catalog.HasPoints(b) {
+	known := catalog.HasPoints(b) || len(inUse) > 0 && slices.Equal(inUse, b.Request.Tables)
+	if err := globs.CheckMatched(slices.Values(slices.AppendSeq(names, maps.Values(p.excluded)))); err != nil && !known {
 		return nil, fmt.Errorf("%w: %w that is ready; `longshore tables` lists them", ErrNothing, err)
 	}
 	p.listLeftOut()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -46,6 +47,18 @@ func (rn *Runner) settleSelection(r *api.BackupRequest) error {
 		}
 	}
 	return nil
+}
+
+// patternsInUse returns the --tables of the standing backup that adds points where r would. Some may have lost their tables since.
+func (rn *Runner) patternsInUse(r *api.BackupRequest) (patterns []string) {
+	rn.Read(func(v *health.View) {
+		for _, job := range v.RunningBackups() {
+			if r.Repository && catalog.HasPoints(job.Backup) && job.Backup.Request.Url == r.Url {
+				patterns = slices.Clone(job.Backup.Request.Tables)
+			}
+		}
+	})
+	return patterns
 }
 
 // asFlags returns a flag for each pattern, each after a space, and quoted for a shell.

@@ -83,7 +83,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.BackupRequest) (*pb.JobReco
 	if r.EveryMs > 0 {
 		job.Backup.Standing = &pb.Standing{}
 	}
-	plan, err := backupjob.Survey(rn.Layout(), job.Backup)
+	plan, err := backupjob.Survey(rn.Layout(), job.Backup, rn.patternsInUse(r)...)
 	if backupjob.Refused(err) {
 		return nil, err
 	} else if err == nil {
