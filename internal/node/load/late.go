@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -172,7 +173,7 @@ func (j *job) nextLate(late []*replica, now time.Time) []*replica {
 	w := &j.window
 	next := late[:min(len(late), snapshotsAhead+w.extra)]
 	hopeful := func(r *replica) bool { return !r.givenUp }
-	loads := j.storeLimits() && now.Sub(j.moved.at) <= giveUpAfter // it gave replicas up only to end sooner
+	loads := j.sparesStore() && now.Sub(j.moved.at) <= giveUpAfter // it gave replicas up only to end sooner
 	if filled := j.fillBytes.Load(); filled != w.filled || loads || len(next) == len(late) || slices.ContainsFunc(next, hopeful) {
 		w.filled, w.moved = filled, now
 	} else if now.Sub(w.moved) > giveUpAfter {
@@ -194,7 +195,7 @@ func (r *replica) unsupplied(place int, now time.Time) bool {
 			}
 		}
 	}
-	return j.order.Cancelled || j.storeLimits() && (place < snapshotsBeside || j.ending()) || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+	return j.order.Cancelled || j.sparesStore() && (place < snapshotsBeside || j.ending()) || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
 }
 
 // lateTrouble names the damage that keeps one of a job's shards from having any data, or is empty.
@@ -210,6 +211,12 @@ func (l *Loader) lateTrouble(job uint64) string {
 // storeLimits reports whether a job shares downloads, and not only for a trial.
 func (j *job) storeLimits() bool {
 	return j.shares() && (j.mode() == pace.Shared || j.chooser.Sharing())
+}
+
+// sparesStore reports whether the operator or the store itself has said that the store is the limit. A trial's verdict is
+// not enough to give a replica up: it may be reversed in seconds, and giving up never is.
+func (j *job) sparesStore() bool {
+	return j.storeLimits() && (j.order.Source == api.Source_SOURCE_PEERS || j.throttle.Rate() > 0)
 }
 
 // choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is

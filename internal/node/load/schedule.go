@@ -255,7 +255,7 @@ func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
 			return d
 		}
 		// No peer has the files of a sealed shard.
-		if other == nil && (d.replica.sealed() && !j.storeLimits() || l.mayReadForOthers(d, now) && d.joinReading()) {
+		if other == nil && (d.replica.sealed() && !j.sparesStore() || l.mayReadForOthers(d, now) && d.joinReading()) {
 			other = d
 		}
 	}
