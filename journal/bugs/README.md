@@ -727,3 +727,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An object inside a broken record still became a row](nested-object-still-becomes-a-row.md)
 - [`import` cut a cell at an LF among CRLF line ends](backslash-with-crlf-cuts-a-cell.md)
 - [A request's error lost the catalog's advice, now and then](deadline-hides-the-catalogs-answer.md)
+- [Sound nodes were named as making no progress](waiting-nodes-were-called-stalled.md)
+- [A table waited for the move of a replica that it did not need](a-table-waited-for-a-move-of-its-late-replica.md)

@@ -104,6 +104,7 @@ type loadPart struct {
 	sealed, reported  bool
 	rescues           bool // its shard has no other data
 	leaving           bool // it is in no queue, since no other node can take its work
+	awaitsSender      bool // see AwaitedLeft
 }
 
 // loads reports whether s, which may be nil, is loading or has late replicas.
@@ -147,12 +148,13 @@ func (v *View) loadPartOn(s *pb.Shard, node string) loadPart {
 }
 
 func (v *View) loadPart(s *pb.Shard, r *pb.Replica) loadPart {
-	left, order := v.Left(s, r), v.LoadOrder(s, r)
+	left, order, report := v.Left(s, r), v.LoadOrder(s, r), v.lastReport(s, r)
 	return loadPart{
 		node: v.Status(r.Node), job: s.Job, task: schedule.Task{Order: order, Size: float64(max(left, s.StoredBytes)), Left: float64(left)},
 		left: left, files: filesIn(s, left), fetched: max(0, s.StoredBytes-left), secondPass: s.State == pb.Shard_SEALED || order.SecondPass(),
 		first:  r.Id == s.Leader && left > 1 && s.LoadOrder().Wanted(), // with one byte left, it is only being attached
-		sealed: s.State == pb.Shard_SEALED, reported: v.lastReport(s, r) != nil, rescues: r.Urgency == pb.Urgency_URGENCY_NOW,
+		sealed: s.State == pb.Shard_SEALED, reported: report != nil, rescues: r.Urgency == pb.Urgency_URGENCY_NOW,
+		awaitsSender: report.GetWantsSnapshot() || report.GetState() == pb.ReplicaReport_JOINING,
 	}
 }
 
@@ -194,6 +196,12 @@ func (v *View) countPart(p loadPart, sign int64) {
 			l.secondPassUnsealed += left
 		}
 	}
+	if p.awaitsSender {
+		n.load(p.job).awaited.add(p.task.Order.Shard, left)
+	}
+	if p.left == 1 {
+		n.load(p.job).fetched += int(sign)
+	}
 	if !p.reported {
 		n.unreported += int(sign)
 	}
@@ -232,6 +240,9 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 		jobs[r.Job] = r
 		if last := n.Jobs[r.Job]; last != nil && n.SecondPassLeft(r.Job) > 0 {
 			n.load(r.Job).gained += r.RepairBytes - last.RepairBytes
+		}
+		if r.PartsReadBack > n.Jobs[r.Job].GetPartsReadBack() && r.Trouble == "" && n.loads[r.Job] != nil {
+			n.loads[r.Job].advanced = true
 		}
 		f, now, was := v.flow(r.Job), r.Traffic, n.Jobs[r.Job].GetTraffic()
 		if now.GetRequests() < was.GetRequests() {

@@ -17,11 +17,13 @@ type load struct {
 	secondPassUnsealed int64     // those of them in loading shards
 	rescueLeft         int64     // see RescueLeft
 	onePass            bool      // as in its last report on a late replica of such a shard
+	awaited            awaited
+	fetched            int // unfinished replicas that have all their bytes
 	speed              schedule.Meter
 
-	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
+	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica or read some of one back.
 	gained, gainedFiles int64
-	finished            bool
+	advanced            bool
 
 	working bool      // it had work at its last report
 	worked  time.Time // when it last reported with work
@@ -45,7 +47,7 @@ func (v *View) noteProgress(n *Status, s *pb.Shard, member *pb.Replica, was, now
 	}
 	l, gained := n.load(s.Job), now.Fetched-was.GetFetched()
 	l.gained, l.gainedFiles = l.gained+gained, l.gainedFiles+filesIn(s, gained)
-	l.finished = l.finished || now.State == pb.ReplicaReport_LOADED && was.GetState() != pb.ReplicaReport_LOADED
+	l.advanced = l.advanced || now.State == pb.ReplicaReport_LOADED && was.GetState() != pb.ReplicaReport_LOADED
 }
 
 // filesIn returns how many of a shard's files so many of its bytes are, on average.
@@ -77,7 +79,10 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 		if active && measuring && (l.working || l.gained > 0) {
 			l.speed.Add(interval, l.gained)
 			n.account.speed, _ = l.speed.Rate(schedule.Memory)
-			l.worked, working, progressed = v.Now, true, progressed || l.gained > 0 || l.finished
+			l.worked, working, progressed = v.Now, working || !n.OnlyAwaits(number), progressed || l.gained > 0 || l.advanced
+			if l.awaited.still += interval; l.gained > 0 || !n.OnlyAwaits(number) {
+				l.awaited.still = 0
+			}
 		}
 		if v.Now.Sub(l.worked) > schedule.Memory {
 			l.speed = schedule.Meter{} // only new work can show what it does now
@@ -86,7 +91,7 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 		}
 		n.account.loaded += l.gained
 		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit, v.RunningCount())
-		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
+		l.gained, l.gainedFiles, l.advanced, l.working = 0, 0, false, active && n.Left[number] > 0
 	}
 	if progressed || !lately {
 		n.Still = 0

@@ -75,8 +75,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		}
 	}
 	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
-	stalled := slices.DeleteFunc(stalledNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
-	switch last := behind(v, job, nodes); {
+	stalled := slices.DeleteFunc(stuckNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
+	switch last, snapshots := behind(v, job, nodes), awaitedSnapshots(v, job, nodes); {
 	case v.MostAreLate() && v.Starved():
 		return limitWords[pb.JobReport_PROCESSOR]
 	case v.MostAreLate() && !v.Overloaded():
@@ -91,6 +91,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return limitWords[pb.JobReport_COORDINATOR]
 	case len(stalled) > 0 && !v.FirstPending(job.Number):
 		return "no progress on " + units.Some(stalled) + "; other nodes take the work where they can"
+	case snapshots != "":
+		return snapshots
 	case usual == pb.JobReport_CLIENTS && flow.Left == flow.SecondPassLeft: // which yields whatever the job prefers
 		return fmt.Sprintf("yielding %.0f%% of its speed to clients", 100*yielded(v, job))
 	case usual == pb.JobReport_CLIENTS:
@@ -115,7 +117,7 @@ func heldBack(v *health.View, job *pb.JobRecord) string {
 	seen := 0
 	for s := range v.In(health.IsHeldBack) {
 		if s.Job == job.Number {
-			return fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+			return shardNote(v, s)
 		}
 		if seen++; seen == health.PieceShards {
 			break
@@ -124,11 +126,17 @@ func heldBack(v *health.View, job *pb.JobRecord) string {
 	return ""
 }
 
+func shardNote(v *health.View, s *pb.Shard) string {
+	return fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+}
+
 // behind describes the node that will finish last, if it is slow enough to be what holds the job up.
 func behind(v *health.View, job *pb.JobRecord, nodes []string) string {
 	speeds, median := v.Speeds(job.Number, schedule.Memory)
-	// A node that has just begun, or begun again after a restart, has not reached its speed.
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return v.Status(node).Measured(job.Number) < 3*schedule.Recent })
+	// A node that has just begun, or begun again after a restart, has not reached its speed. One that waits for snapshots has its senders'.
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+		return v.Status(node).Measured(job.Number) < 3*schedule.Recent || v.Status(node).AwaitedLeft(job.Number) > 0
+	})
 	if median == 0 || len(nodes) == 0 {
 		return ""
 	}

@@ -91,16 +91,6 @@ func (l *Loader) YieldToSnapshot(body io.Reader, late bool) (_ io.Reader, done f
 	return body, func() { l.locked(func() { l.snapshots--; l.poke() }) }
 }
 
-// CountFill returns the body to read of a snapshot for a shard's late replica. Its bytes count as the job's traffic between nodes.
-func (l *Loader) CountFill(shard uint64, body io.Reader) io.Reader {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r := l.replicas[shard]; r != nil && r.sealed() {
-		return new(watch).reader(body, &r.job.fillBytes)
-	}
-	return body
-}
-
 func (r *replica) sealed() bool { return r.shard.GetState() == pb.Shard_SEALED }
 
 func (r *replica) urgency() pb.Urgency {

@@ -63,6 +63,8 @@ type Loader struct {
 	tidying slots
 
 	repairBytes atomic.Int64 // as in a JobReport
+	// partsReadBack counts the key ranges that read-backs have summed.
+	partsReadBack atomic.Int64
 
 	longReadBack   int64 // bytes, for all the cores
 	maxConnections int   // to stores

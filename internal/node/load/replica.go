@@ -54,6 +54,7 @@ type replica struct {
 	stop     context.CancelFunc // set while a worker runs
 	queue    *job               // the job in whose queue the replica is
 	reported int64              // the bytes fetched, as last reported
+	arrived  int64              // the bytes of the snapshot that is filling it
 }
 
 func (r *replica) epoch() uint64 { return r.shard.GetContent().GetEpoch() }
@@ -186,6 +187,7 @@ func (l *Loader) report(r *replica) {
 	case r.download != nil:
 		report.Fetched = r.download.fetched.Load()
 	}
+	report.Fetched = max(report.Fetched, r.arrived)
 	r.reported = report.Fetched
 	l.Report(report)
 }

@@ -106,7 +106,9 @@ func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *conten
 		group.Go(func() error {
 			return l.reading.do(ctx, func() (err error) {
 				for n := 0; n < len(section) && err == nil; n++ {
-					sums[i][n], err = view.Totals(ctx, section[n])
+					if sums[i][n], err = view.Totals(ctx, section[n]); err == nil {
+						l.partsReadBack.Add(1)
+					}
 				}
 				return err
 			})
