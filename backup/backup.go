@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -136,11 +135,19 @@ func checkObjectName(name string) error {
 	if len(name) > MaxFileName {
 		return fmt.Errorf("an object name has %d bytes; the limit is %d", len(name), MaxFileName)
 	}
-	forbidden := func(r rune) bool { return r == '\\' || r == ':' || unicode.IsControl(r) }
-	if name == "." || !fs.ValidPath(name) || strings.ContainsFunc(name, forbidden) {
+	if name == "." || !fs.ValidPath(name) || hasForbidden(name) {
 		return fmt.Errorf("the object name %q is not a plain relative path inside the backup", name)
 	}
 	return nil
+}
+
+func hasForbidden(name string) bool {
+	for _, r := range name {
+		if r == '\\' || r == ':' || (r < ' ' || r > '~') && unicode.IsControl(r) {
+			return true
+		}
+	}
+	return false
 }
 
 func invalid(format string, args ...any) error {

@@ -47,10 +47,19 @@ func (f *File) line() any {
 	return &fileLine{f.Name, f.Size, f.SHA256, f.FirstKey, f.LastKey, f.Keys, f.Bytes, hexChecksum(f.Checksum), f.Offset, f.Hashes.line(), f.Changes.line(), f.PairsSHA256}
 }
 
+func decodeLine[L any](line []byte) (*L, error) {
+	l := new(L)
+	return l, json.Unmarshal(line, l, json.RejectUnknownMembers(true))
+}
+
 func parseTable(line []byte, t *Table) error {
 	var l tableLine
-	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
-		return err
+	if !l.readPlain(line) {
+		decoded, err := decodeLine[tableLine](line)
+		if err != nil {
+			return err
+		}
+		l = *decoded
 	}
 	*t = Table{Name: l.Name, SourceID: l.SourceID, Files: l.Files, StoredBytes: l.StoredBytes, Totals: Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
 	t.Slices, t.ChangedIn = SliceTotals{l.Slices.Count, l.Slices.StoredBytes, l.Slices.Delta.totals()}, l.ChangedIn
@@ -59,8 +68,12 @@ func parseTable(line []byte, t *Table) error {
 
 func parseFile(line []byte, f *File) error {
 	var l fileLine
-	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
-		return err
+	if !l.readPlain(line) {
+		decoded, err := decodeLine[fileLine](line)
+		if err != nil {
+			return err
+		}
+		l = *decoded
 	}
 	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes(), l.Pairs, nil}
 	return f.check()

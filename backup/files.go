@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -82,8 +83,21 @@ func (b *Backup) BaseFiles(ctx context.Context, tables []Table, each func(table 
 	})
 }
 
-// repeated sorts hashes and returns those that occur more than once.
+// repeated returns the hashes that occur more than once. It reorders them.
 func repeated(hashes []uint64) map[uint64]bool {
+	// Sorting a million takes a tenth of a second. A bitmap first rules out the nine in ten that share their last bits with no other.
+	words := uint64(1) << bits.Len(uint(len(hashes)/8))
+	once, twice := make([]uint64, words), make([]uint64, words)
+	place := func(hash uint64) (word, bit uint64) { return hash / 64 & (words - 1), 1 << (hash % 64) }
+	for _, hash := range hashes {
+		word, bit := place(hash)
+		twice[word] |= once[word] & bit
+		once[word] |= bit
+	}
+	hashes = slices.DeleteFunc(hashes, func(hash uint64) bool {
+		word, bit := place(hash)
+		return twice[word]&bit == 0
+	})
 	slices.Sort(hashes)
 	found := map[uint64]bool{}
 	for i := 1; i < len(hashes); i++ {

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,10 +37,11 @@ type spool struct {
 	blocks []block // by rising position
 
 	// Used only while writing.
-	out           *bufio.Writer
-	written       int64
-	name, lastKey []byte
-	entry         []byte
+	written int64
+	out     []byte // what follows that
+	summed  int    // so much of out is in its blocks' checksums
+	name    string
+	lastKey []byte
 }
 
 // block is a run of entries of one table, which can be decoded by itself.
@@ -57,46 +57,63 @@ func createSpool(fs vfs.FS, path string) (*spool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpool, err)
 	}
-	return &spool{fs: fs, path: path, file: file, out: bufio.NewWriterSize(file, writeBuffer)}, nil
+	return &spool{fs: fs, path: path, file: file}, nil
 }
 
 // beginBlock makes position that of the next entry.
 func (s *spool) beginBlock(position int64) {
-	s.blocks = append(s.blocks, block{position: position, offset: s.written})
-	s.name, s.lastKey = nil, nil
+	s.sum()
+	s.blocks = append(s.blocks, block{position: position, offset: s.written + int64(len(s.out))})
+	s.name, s.lastKey = "", nil
 }
 
 func (s *spool) add(f *backup.File) error {
 	if last := s.blocks[len(s.blocks)-1]; last.files == blockFiles {
 		s.beginBlock(last.position + blockFiles)
 	}
-	changes, err := proto.Marshal(repository.ChangesMessage(f))
-	if err != nil {
-		return err
+	var changes []byte
+	firstKey, lastKey := f.FirstKey, f.LastKey
+	if f.Changes != nil {
+		var err error
+		if changes, err = proto.Marshal(repository.ChangesMessage(f)); err != nil {
+			return err
+		}
+		firstKey, lastKey = f.Changes.BaseFirstKey, f.Changes.BaseLastKey
 	}
-	name, base := []byte(f.Name), f.Base()
-	entry := binary.AppendUvarint(s.entry[:0], uint64(f.Size))
+	out := binary.AppendUvarint(s.out, uint64(f.Size))
 	for _, number := range []uint64{uint64(f.Offset), f.Keys, f.Bytes, f.Checksum} {
-		entry = binary.AppendUvarint(entry, number)
+		out = binary.AppendUvarint(out, number)
 	}
-	entry = append(entry, f.SHA256[:]...)
-	entry = append(binary.AppendUvarint(entry, uint64(len(changes))), changes...)
-	entry = appendAfter(entry, s.name, name)
-	entry = appendAfter(entry, s.lastKey, base.FirstKey)
-	entry = appendAfter(entry, base.FirstKey, base.LastKey)
-	s.entry, s.name, s.lastKey = entry, name, base.LastKey
-
-	b := &s.blocks[len(s.blocks)-1]
-	b.files++
-	b.checksum = crc32.Update(b.checksum, crc32.IEEETable, entry)
-	s.written += int64(len(entry))
-	if _, err := s.out.Write(entry); err != nil {
-		return fmt.Errorf("%w: %w", ErrSpool, err)
+	out = append(out, f.SHA256[:]...)
+	out = append(binary.AppendUvarint(out, uint64(len(changes))), changes...)
+	out = appendAfter(out, s.name, f.Name)
+	out = appendAfter(out, s.lastKey, firstKey)
+	s.out, s.name, s.lastKey = appendAfter(out, firstKey, lastKey), f.Name, lastKey
+	s.blocks[len(s.blocks)-1].files++
+	if len(s.out) >= writeBuffer {
+		return s.flush()
 	}
 	return nil
 }
 
-func appendAfter(entry, previous, text []byte) []byte {
+// sum brings the last block's checksum up to date.
+func (s *spool) sum() {
+	if s.summed < len(s.out) {
+		b := &s.blocks[len(s.blocks)-1]
+		b.checksum, s.summed = crc32.Update(b.checksum, crc32.IEEETable, s.out[s.summed:]), len(s.out)
+	}
+}
+
+func (s *spool) flush() error {
+	s.sum()
+	if _, err := s.file.Write(s.out); err != nil {
+		return fmt.Errorf("%w: %w", ErrSpool, err)
+	}
+	s.written, s.out, s.summed = s.written+int64(len(s.out)), s.out[:0], 0
+	return nil
+}
+
+func appendAfter[T string | []byte](entry []byte, previous, text T) []byte {
 	shared := 0
 	for shared < min(len(previous), len(text)) && previous[shared] == text[shared] {
 		shared++
@@ -108,12 +125,10 @@ func appendAfter(entry, previous, text []byte) []byte {
 
 // finish ends the writing. An empty block marks the end of the last real one.
 func (s *spool) finish() error {
-	s.blocks = append(s.blocks, block{position: 1 << 62, offset: s.written})
-	if err := s.out.Flush(); err != nil {
-		return fmt.Errorf("%w: %w", ErrSpool, err)
-	}
+	s.beginBlock(1 << 62)
+	err := s.flush()
 	s.out = nil
-	return nil
+	return err
 }
 
 func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
