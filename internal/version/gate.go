@@ -93,7 +93,8 @@ func (g *Gate) Follow(required, inUse uint32) error {
 // Encode returns the log entry for a command. It refuses one that needs a later version than the one in use.
 func (g *Gate) Encode(command proto.Message) ([]byte, error) {
 	inUse := g.InUse()
-	if len(introduced) > 0 {
+	entry, err := proto.Marshal(command)
+	if err == nil && !plainlyKnown(entry, command.ProtoReflect().Descriptor(), inUse) {
 		if what := findLater(command.ProtoReflect(), inUse); what != "" {
 			if findLater(command.ProtoReflect(), g.folder.Format()) == "" {
 				// The upgrade is finishing, or this process has restarted and has yet to hear that it finished.
@@ -102,7 +103,6 @@ func (g *Gate) Encode(command proto.Message) ([]byte, error) {
 			return nil, api.Errorf(api.Reason_REASON_REFUSED, "cluster version %d has no %s; run `longshore upgrade finish` first", inUse, what)
 		}
 	}
-	entry, err := proto.Marshal(command)
 	return wrap(entry, inUse), err
 }
 

@@ -79,13 +79,23 @@ func TestAGateMarksTheFolderOnlyWhenTold(t *testing.T) {
 	}
 }
 
+// introduce pretends that something came with the version after the oldest.
+func introduce(name protoreflect.FullName) (undo func()) {
+	introduced[name] = Oldest + 1
+	wireRules.Clear()
+	return func() {
+		delete(introduced, name)
+		wireRules.Clear()
+	}
+}
+
 func TestANewCommandWaitsForItsVersion(t *testing.T) {
 	for name, command := range map[protoreflect.FullName]proto.Message{
 		"longshore.internal.Command.register": registering(&pb.NodeRecord{}),
 		"longshore.internal.NodeRecord.zone":  registering(&pb.NodeRecord{Zone: "a"}),
 		"longshore.internal.NodeRecord.GONE":  registering(&pb.NodeRecord{State: pb.NodeRecord_GONE}),
 	} {
-		introduced[name] = Oldest + 1
+		undo := introduce(name)
 		g := NewGate(&testFolder{})
 		if _, err := g.Encode(command); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
 			t.Errorf("before its version, %s gave %v", name, err)
@@ -97,13 +107,12 @@ func TestANewCommandWaitsForItsVersion(t *testing.T) {
 		if _, err := g.Encode(command); err != nil {
 			t.Errorf("at its version, %s gave %v", name, err)
 		}
-		delete(introduced, name)
+		undo()
 	}
 }
 
 func TestANewCommandIsOnlyDelayedOnceTheFolderIsMarked(t *testing.T) {
-	introduced["longshore.internal.Command.register"] = Oldest + 1
-	defer delete(introduced, "longshore.internal.Command.register")
+	defer introduce("longshore.internal.Command.register")()
 	restarted := NewGate(&testFolder{format: Oldest + 1})
 	if _, err := restarted.Encode(registering(&pb.NodeRecord{})); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("got %v, want an error that callers retry", err)
