@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -62,6 +63,10 @@ func (j jobLeader) Propose(commands ...*pb.Command) error { return j.l.propose(c
 
 func (j jobLeader) ProposeOnce(r api.Command, commands ...*pb.Command) error {
 	return j.l.proposeOnce(r, commands...)
+}
+
+func (j jobLeader) ProposeInOrder(entries iter.Seq[[]*pb.Command]) error {
+	return j.l.proposeInOrder(entries)
 }
 
 func (j jobLeader) ProposeEach(commands []*pb.Command) []error { return j.l.proposeEach(commands) }

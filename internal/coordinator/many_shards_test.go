@@ -189,9 +189,7 @@ func (c *modelCluster) restore(shards int, watch func(*api.Job)) *api.Job {
 	job = proto.CloneOf(c.view.JobNamed(request.Id))
 	unlock()
 	c.tasks.Go(func() {
-		for batch := range restore.PlanBatches(job, tables, split.Shards, nodes, placement, true) {
-			c.must(c.propose(batch...))
-		}
+		c.must(c.proposeInOrder(restore.PlanBatches(job, tables, split.Shards, nodes, placement, true)))
 	})
 	for {
 		time.Sleep(time.Second)

@@ -55,7 +55,7 @@ func TestTheScanOfAnEntryPassesNothingLater(t *testing.T) {
 			entry[random.IntN(len(entry))] ^= 1 << random.IntN(8)
 			err = proto.Unmarshal(entry, m)
 		}
-		for version := uint32(Oldest); err == nil && version <= Newest; version++ {
+		for version := Oldest; err == nil && version <= Newest; version++ {
 			switch what, plain := findLater(m.ProtoReflect(), version), plainlyKnown(entry, m.ProtoReflect().Descriptor(), version); {
 			case plain && what != "":
 				t.Fatalf("version %d passed %v, but lacks its %s", version, m, what)

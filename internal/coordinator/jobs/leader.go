@@ -10,6 +10,7 @@ package jobs
 
 import (
 	"context"
+	"iter"
 
 	"google.golang.org/grpc"
 
@@ -52,6 +53,8 @@ type Catalog interface {
 	Propose(commands ...*pb.Command) error
 	// ProposeOnce is Propose for a try of an operator's command. It fails if another try has been applied or refused, or may have been.
 	ProposeOnce(r api.Command, commands ...*pb.Command) error
+	// ProposeInOrder commits log entries in order, and fails if any command was refused. A few later entries may then have been tried.
+	ProposeInOrder(entries iter.Seq[[]*pb.Command]) error
 	// ProposeEach commits any number of independent commands, and returns why each was refused, or nil.
 	ProposeEach(commands []*pb.Command) []error
 

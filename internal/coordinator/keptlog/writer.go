@@ -77,17 +77,22 @@ func (w *Writer) Begin(keepers []*keeperpb.Keeper) error {
 }
 
 // Propose adds an entry to the log, and returns the result of applying it. After an error the entry may yet be applied.
-func (w *Writer) Propose(entry []byte) (any, error) {
+func (w *Writer) Propose(entry []byte) (any, error) { return w.Submit(entry)() }
+
+// Submit is Propose for a caller that has more to do before it waits. Entries enter the log in the order of the calls.
+func (w *Writer) Submit(entry []byte) (wait func() (any, error)) {
 	p := &proposal{entry, make(chan any, 1)}
 	w.mu.Lock()
 	w.waiting = append(w.waiting, p)
 	w.mu.Unlock()
 	w.wake.Send()
-	select {
-	case result := <-p.result:
-		return result, nil
-	case <-w.ctx.Done():
-		return nil, context.Cause(w.ctx)
+	return func() (any, error) {
+		select {
+		case result := <-p.result:
+			return result, nil
+		case <-w.ctx.Done():
+			return nil, context.Cause(w.ctx)
+		}
 	}
 }
 
