@@ -197,8 +197,9 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 			_, _ = h.Write(slice) // hashing cannot fail
 		}
 	}
-	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
-	if d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
+	// A whole file is hashed as it comes, so nothing reads it again.
+	cold := d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size
+	if cold && p.file.Size >= engine.PartSize { // it has a part of the pack to itself
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
 		if err != nil {
@@ -207,18 +208,43 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 		defer buffer.Release()
 		return d.stream(p, digest, received, buffer.Bytes, d.pack.file.WriteCold)
 	}
+	var gathered int64
+	if cold && d.pack.parts.WorthGathering() {
+		var err error
+		if gathered, err = d.gather(p.file, digest, received); err != nil || gathered == p.file.Size {
+			return gathered, err
+		}
+		p.from += gathered
+	}
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
-	return d.stream(p, digest, received, buffer[:], d.pack.file.WriteAt)
+	n, err := d.stream(p, digest, received, buffer[:], d.pack.file.WriteAt)
+	return gathered + n, err
 }
 
-func (d *download) stream(p piece, digest func([]byte), body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
-	// Bytes count as they arrive: on a slow link, the buffers hold seconds of them.
-	counted := readerFunc(func(b []byte) (int, error) {
+// counted counts bytes as they arrive: on a slow link, the buffers hold seconds of them.
+func (d *download) counted(body io.Reader) io.Reader {
+	return readerFunc(func(b []byte) (int, error) {
 		n, err := body.Read(b)
 		d.fetched.Add(int64(n))
 		return n, err
 	})
+}
+
+// gather is stream for as much of a whole file as the pack takes past the page cache.
+func (d *download) gather(f *file, digest func([]byte), body io.Reader) (int64, error) {
+	counted := d.counted(body)
+	return d.pack.file.Gather(f.offset, f.Size, func(room []byte) (int, error) {
+		n, err := io.ReadFull(counted, room)
+		if digest(room[:n]); err != nil {
+			return n, fmt.Errorf("read %s: %w", f.Name, err)
+		}
+		return n, nil
+	})
+}
+
+func (d *download) stream(p piece, digest func([]byte), body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
+	counted := d.counted(body)
 	at := p.from
 	for at < p.to {
 		// The page cache takes aligned writes in larger pages, for two thirds of the cost.

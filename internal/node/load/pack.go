@@ -48,6 +48,12 @@ func (p *pack) sync() error {
 	return p.file.Sync()
 }
 
+func (p *pack) cool() {
+	if p.file != nil {
+		p.file.Cool()
+	}
+}
+
 func (p *pack) close() error {
 	if p.file == nil {
 		return nil

@@ -121,6 +121,9 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 	if err := l.save(rec); err != nil {
 		return err
 	}
+	if r.download != nil {
+		r.download.pack.cool()
+	}
 	l.locked(func() {
 		r.record = rec
 		l.report(r)

@@ -18,6 +18,9 @@ func allocateBlocks(fd uintptr, size int64) bool {
 	return unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size) == nil
 }
 
+// lengthenFile gives a file a length of at least size bytes, with their blocks, and reports whether it has.
+func lengthenFile(fd uintptr, size int64) bool { return unix.Fallocate(int(fd), 0, 0, size) == nil }
+
 // dropCached takes a range of a file out of the page cache, but for pages that are not yet written. A length of 0 means the rest.
 func dropCached(fd uintptr, offset, length int64) {
 	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)

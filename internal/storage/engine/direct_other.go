@@ -8,6 +8,8 @@ func bypassCache(uintptr) {}
 
 func allocateBlocks(uintptr, int64) bool { return false }
 
+func lengthenFile(uintptr, int64) bool { return false }
+
 func dropCached(uintptr, int64, int64) {}
 
 func preferHugePages([]byte) {}

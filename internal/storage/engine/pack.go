@@ -42,6 +42,9 @@ type packPart struct {
 	chunks     *chunks
 	// allocated gives the part its blocks at the first call, and reports whether it has them. The file system then counts them.
 	allocated func() bool
+	// Only a part with a file of its own has slots. gathers readies the file for them at the first call, and reports whether it could.
+	slots   *slots
+	gathers func() bool
 }
 
 // CreatePack starts a pack with parts of the given sizes, and sets room aside for it. It fails with
@@ -70,6 +73,11 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 		part := &p.parts[i]
 		part.file, part.base = e.packs.allocate(size)
 		part.allocated = sync.OnceValue(func() bool { return p.allocate(part) })
+		// A direct write that lengthens its file keeps all others waiting.
+		part.gathers = sync.OnceValue(func() bool { return part.allocated() && part.file.writer.lengthen(inSectors(size)) })
+		if size >= leastAllocated {
+			part.slots = &slots{touched: map[int64]*slot{}}
+		}
 	}
 	return p, nil
 }
@@ -106,19 +114,48 @@ func (p *Pack) whileOpen(use func() error) error {
 
 // WriteAt writes inside one part. The bytes of an attached file must not change.
 func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
-	file, at, err := p.locate(offset, int64(len(b)))
-	if err != nil {
+	if _, _, err := p.locate(offset, int64(len(b))); err != nil {
 		return 0, err
 	}
-	err = p.whileOpen(func() error {
-		part := p.partAt(offset)
-		allocated := part.allocated()
-		if n, err = file.writer.WriteAt(b, at); !allocated {
-			p.account(int64(n))
+	part := p.partAt(offset)
+	p.engine.packs.tails.forget(part.file.id, offset-part.start, int64(len(b)))
+	return p.bySlot(part, b, offset-part.start, func(b []byte, at int64) (int, error) {
+		if part.slots != nil && p.fillSlot(part, at, int64(len(b)), true, func(room []byte) int { return copy(room, b) }) {
+			return len(b), nil
 		}
-		p.writeBack(part, offset, int64(n))
-		return err
+		return p.writeCached(part, b, at)
 	})
+}
+
+// bySlot reads or writes the bytes at an offset in a part while the pack is open, with one call of access for each slot.
+func (p *Pack) bySlot(part *packPart, b []byte, at int64, access func([]byte, int64) (int, error)) (n int, err error) {
+	err = p.whileOpen(func() error {
+		for {
+			piece, from := b[n:], at+int64(n)
+			if part.slots != nil {
+				piece = piece[:min(int64(len(piece)), slotSize-from%slotSize)]
+			}
+			done, err := access(piece, from)
+			if n += done; err != nil || n == len(b) {
+				return err
+			}
+		}
+	})
+	return n, err
+}
+
+// writeCached writes at an offset in a part, through the page cache.
+func (p *Pack) writeCached(part *packPart, b []byte, at int64) (int, error) {
+	allocated := part.allocated()
+	if allocated {
+		p.engine.packs.recycle(int64(len(b)))
+		part.slots.cached.Add(int64(len(b)))
+	}
+	n, err := part.file.writer.WriteAt(b, part.base+at)
+	if !allocated {
+		p.account(int64(n))
+	}
+	p.writeBack(part, part.start+at, int64(n))
 	return n, err
 }
 
@@ -136,11 +173,14 @@ func (p *Pack) allocate(part *packPart) bool {
 	return true
 }
 
+// No disk has a larger sector.
+const sector = 4 << 10
+
 // WriteCold is WriteAt for bytes that will not be read soon. Where they are aligned it bypasses the page
 // cache, which saves a copy and evicts nothing. The kernel keeps that coherent with its cache only
-// while nothing else reads or writes the same part.
+// while nothing else reads or writes the same part, which must not be one that Gather is used on.
 func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
-	const block, sector = 64 << 10, 4 << 10 // no file system's or disk's is larger
+	const block = 64 << 10 // no file system's is larger
 	file, at, err := p.locate(offset, int64(len(b)))
 	whole := len(b) - len(b)%block
 	if err != nil || whole == 0 || at%block != 0 || uintptr(unsafe.Pointer(&b[0]))%sector != 0 {
@@ -176,14 +216,16 @@ func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
 		return 0, fmt.Errorf("a read at %d is outside a pack of %d", offset, p.size)
 	}
 	inside := b[:min(int64(len(b)), p.size-offset)]
-	file, at, err := p.locate(offset, int64(len(inside)))
-	if err != nil {
+	if _, _, err := p.locate(offset, int64(len(inside))); err != nil {
 		return 0, err
 	}
 	p.engine.budget.Compute(p.context(), int64(len(inside)))
-	err = p.whileOpen(func() error {
-		n, err = p.engine.packs.readAt(file.id, inside, at)
-		return err
+	part := p.partAt(offset)
+	n, err = p.bySlot(part, inside, offset-part.start, func(b []byte, at int64) (int, error) {
+		if part.slots != nil && part.slots.readSlot(b, at) {
+			return len(b), nil
+		}
+		return p.engine.packs.readAt(part.file.id, b, part.base+at)
 	})
 	if err == nil && n < len(b) {
 		err = io.EOF
@@ -196,6 +238,9 @@ func (p *Pack) Sync() error { return p.whileOpen(p.sync) }
 
 // sync syncs the parts together, so that they share the file system's commits.
 func (p *Pack) sync() error {
+	if err := p.spill(); err != nil {
+		return err
+	}
 	var others errgroup.Group
 	for _, part := range p.parts[1:] {
 		others.Go(part.file.writer.Sync)
@@ -212,9 +257,12 @@ func (p *Pack) Close() (err error) {
 	}
 	p.closed = true
 	p.flushing.Wait()
+	p.eachSlot(p.dropSlot)
+	p.Cool()
 	p.account(p.size)
 	defer p.engine.janitor.wake()
 	for _, part := range p.parts {
+		p.engine.packs.tails.forgetAll(part.file.id)
 		err = errors.Join(err, p.engine.packs.release(part.file))
 	}
 	return err

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
@@ -41,6 +42,10 @@ type packStore struct {
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
 	bytes        atomic.Int64 // the sum of the files' lengths
 	largest      atomic.Int64 // the greatest of them in this run
+	gathered     atomic.Int64 // slots in memory
+	tails        tails
+	recycler     recycler
+	keptCached   int64 // bytes that recycler leaves in the page cache
 	damage       recentDamage
 	mostIdle     int // descriptors that stay open with no reader
 
@@ -75,6 +80,7 @@ func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, 
 	}
 	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names)), freed: map[uint64]bool{}}
 	_, _, s.mostIdle = openFiles()
+	s.keptCached = limits.Memory() / keptShare
 	s.dirSyncs.run = func([]struct{}) error {
 		number := s.dirSyncsBegun.Add(1)
 		err := SyncDir(fsys, dir)
@@ -247,6 +253,9 @@ func (s *packStore) checkPresent(file objstorage.ObjectMetadata) error {
 }
 
 func (s *packStore) readAt(id uint64, b []byte, offset int64) (int, error) {
+	if s.tails.read(id, b, offset) {
+		return len(b), nil
+	}
 	file, reader, err := s.startRead(id)
 	if err != nil {
 		return 0, err

@@ -64,13 +64,18 @@ func (w *packWriter) writeDirect(b []byte, offset int64) (int, error) {
 }
 
 // allocate reports whether the file system has given blocks to the first size bytes of the file. A write reports what is wrong otherwise.
-func (w *packWriter) allocate(size int64) bool {
+func (w *packWriter) allocate(size int64) bool { return w.resize(allocateBlocks, size) }
+
+// lengthen is allocate that also makes the file that long.
+func (w *packWriter) lengthen(size int64) bool { return w.resize(lengthenFile, size) }
+
+func (w *packWriter) resize(call func(fd uintptr, size int64) bool, size int64) bool {
 	if w.open(false) != nil {
 		return false
 	}
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	return w.file != nil && allocateBlocks(w.file.Fd(), size)
+	return w.file != nil && call(w.file.Fd(), size)
 }
 
 // wrote passes on the result of a write. A network file system may use that to report that it has lost earlier ones.

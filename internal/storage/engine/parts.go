@@ -9,6 +9,7 @@ const PartSize = 16 << 20
 type Parts struct {
 	Sizes []int64 // for CreatePack
 	open  bool    // the last part takes another small file
+	tails int64   // bytes
 }
 
 // Add makes room for the next file, and returns its offset in its part.
@@ -18,9 +19,13 @@ func (p *Parts) Add(size int64) (offset int64) {
 	}
 	last := &p.Sizes[len(p.Sizes)-1]
 	*last += size
+	p.tails += min(size, tailSize)
 	p.open = *last < PartSize
 	return *last - size
 }
 
 // Break has the next file begin a part.
 func (p *Parts) Break() { p.open = false }
+
+// WorthGathering reports whether the engine can keep the files' tails until they are attached, beside another pack's.
+func (p *Parts) WorthGathering() bool { return p.tails <= mostTailBytes()/2 }
