@@ -13,6 +13,6 @@ func newLabCommand(env *environment) *cobra.Command {
 	lab.AddCommand(newLabGenCommand(env), newLabDiskCommand(env))
 	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabChartCommand(env), newLabRelayCommand(env))
 	lab.AddCommand(newLabChaosCommand(env), newLabSoakCommand(env), newLabCompareCommand(env), newLabServeCommand(env))
-	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env), newLabContendCommand(env))
+	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env), newLabProbeCommand(env), newLabContendCommand(env))
 	return lab
 }

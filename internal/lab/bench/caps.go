@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -52,16 +53,19 @@ func (s Scenario) linkRate(rank, period int) int64 {
 	return int64(math.Round(float64(s.NodeRate) * s.Speeds(rank, s.Nodes, period)))
 }
 
-// applyCaps sets the caps that links and volumes have at the start of the timed work.
+// applyCaps sets the caps that links, volumes and processors have at the start of the timed work.
 func (r *run) applyCaps() error {
 	r.setLinkRates(0)
-	return r.capVolumes(r.scenario.Volume)
+	return errors.Join(r.capVolumes(r.scenario.Volume), r.holdToQuotas())
 }
 
-// liftCaps removes the caps of links and volumes.
-func (r *run) liftCaps() error {
+// liftCaps removes the caps of links, volumes and processors.
+func (r *run) liftCaps() (err error) {
+	if r.liftQuotas != nil {
+		err = r.liftQuotas()
+	}
 	r.SetNodeRate(0)
-	return r.capVolumes(volume.Caps{})
+	return errors.Join(err, r.capVolumes(volume.Caps{}))
 }
 
 func (r *run) setLinkRates(period int) {

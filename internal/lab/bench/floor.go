@@ -57,7 +57,7 @@ func (s Scenario) healthyFloor(bytes int64) float64 {
 		working = working/int64(max(1, s.Zones)) - 1
 	}
 	moved := s.copies() * float64(bytes)
-	needs := []float64{need(moved, working*s.NodeRate), need(moved, working*s.DiskRate), need(moved, working*s.Volume.Rate)}
+	needs := []float64{need(moved, working*s.NodeRate), need(moved, working*s.DiskRate), need(moved, working*s.Volume.Rate), s.quotaFloor(moved)}
 	if s.Work == Restore || s.Work == Backup || s.Work == VerifyOnly {
 		needs = append(needs, need(float64(bytes), s.Store.Bandwidth), need(float64(s.Data.Files), s.Store.Requests))
 	}

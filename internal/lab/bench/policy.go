@@ -38,7 +38,7 @@ func Policies() []string { return slices.Sorted(maps.Keys(policies)) }
 
 // restoreRequest returns the request for a scenario, without its URL.
 func restoreRequest(s Scenario, o Options) *api.RestoreRequest {
-	request := &api.RestoreRequest{Id: jobID, Policy: &api.Policy{}}
+	request := &api.RestoreRequest{Id: jobID, ShardSize: s.ShardSize, Policy: &api.Policy{}}
 	for _, name := range o.Policies {
 		policies[name](request, uint32(cmp.Or(o.Tokens, defaultTokens)))
 	}

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,9 +32,28 @@ func (r *run) recordPolls(polls []Sample) {
 	if i := reached(99); i >= 0 {
 		r.set("most_tables_seconds", polls[i].Seconds)
 	}
-	if i := reached(100); i >= 0 && r.FloorSeconds != nil {
-		r.set(allTablesRatio, polls[i].Seconds / *r.FloorSeconds)
+	if i := reached(100); i >= 0 {
+		r.set("all_tables_seconds", polls[i].Seconds)
+		if r.FloorSeconds != nil {
+			r.set(allTablesRatio, polls[i].Seconds / *r.FloorSeconds)
+		}
 	}
+	r.set(stalledNodes, float64(countStalled(polls)))
+}
+
+var nodeName = regexp.MustCompile(`\bnode-\d+`)
+
+// countStalled returns how many nodes the job has at some time named as making no progress.
+func countStalled(polls []Sample) int {
+	named := map[string]bool{}
+	for _, poll := range polls {
+		if strings.Contains(poll.Bottleneck, "no progress") {
+			for _, name := range nodeName.FindAllString(poll.Bottleneck, -1) {
+				named[name] = true
+			}
+		}
+	}
+	return len(named)
 }
 
 // recordTimeLeft records the worst estimate from a fifth of the way on. Against the true time left,

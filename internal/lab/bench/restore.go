@@ -38,7 +38,7 @@ type counters struct {
 
 func (r *run) count() counters {
 	c := counters{store: r.Meter.Stats(), volumes: r.volumeTraffic()}
-	if r.scenario.NodeRate > 0 {
+	if r.scenario.NodeRate > 0 || r.scenario.Quotas != (Quotas{}) {
 		for _, node := range r.Cluster.Nodes() {
 			c.received += r.Host(node.Name).In.Passed()
 			c.sent = append(c.sent, r.Host(node.Name).Out.Passed())
@@ -99,6 +99,7 @@ func (r *run) timeJob(work task) error {
 	}
 	profiles := r.profile(nodes)
 	var polls []Sample
+	quotas := r.readQuotas(nil, 0)
 	job, err := work(besideCtx, func(job *api.Job) {
 		now := r.count()
 		polls = append(polls, Sample{
@@ -106,6 +107,7 @@ func (r *run) timeJob(work task) error {
 			StoreBytes: now.store.Bytes - before.store.Bytes, ReceivedBytes: now.received - before.received,
 			SecondsLeft: job.SecondsLeft, Bottleneck: job.Bottleneck,
 		})
+		quotas = r.readQuotas(quotas, time.Since(start))
 		r.options.Progress(job)
 	})
 	r.Seconds = time.Since(start).Seconds()
@@ -120,6 +122,7 @@ func (r *run) timeJob(work task) error {
 	}
 	maps.Copy(r.Figures, steered)
 	r.recordPolls(polls)
+	r.recordQuotas(quotas)
 	r.recordTraffic(before, after, job)
 	if err != nil && timedOut {
 		err = fmt.Errorf("the job did not finish in %v: %s", timeout.Round(time.Second), describe(job))
@@ -242,8 +245,14 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
+	var repeated int64
 	for _, m := range job.GetMoves() {
 		r.set("moved_for_"+m.Cause, float64(m.Reassigned+m.Abandoned+m.Sealed))
+		repeated += m.RepeatedBytes
+	}
+	if r.scenario.Work == Restore {
+		r.set(repeatedShare, float64(repeated)/float64(replicas*r.Bytes))
+		r.set(peerShare, float64(job.GetTraffic().GetPeerBytes())/float64(replicas*r.Bytes))
 	}
 	r.set(movedShare, float64(job.GetMoved())/float64(replicas*job.GetShards()))
 	r.Named = job.GetExemptNodes()

@@ -41,6 +41,10 @@ const (
 	smallShards            = "small_shards"
 	replicaSkew            = "replica_skew"
 	leaderSkew             = "leader_skew"
+	peerShare              = "peer_share"
+	repeatedShare          = "loaded_twice_share"
+	stalledNodes           = "stalled_nodes"
+	tailSeconds            = "tail_seconds"
 	byteSkew               = "byte_skew"
 )
 

@@ -23,6 +23,8 @@ func TestFloors(t *testing.T) {
 		"repair":           600.0 / (9 * 5),
 		"disk/large":       3 * 3072.0 / (6 * 40),
 		"disk/busy/backup": 3072.0 / (6 * 40),
+		"weak/fleet":       31.2 * (3.5 + 2) / (24 * 0.17),
+		"weak/store-bound": 10_400.0 / 170,
 		"tallowmere":       110,
 		"thousand":         90,
 		"uncapped/ram":     0,

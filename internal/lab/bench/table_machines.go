@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/volume"
@@ -86,6 +87,14 @@ func addWeakMachines(add adder) {
 	add("weak/small", "one contested core and a 55 MiB/s disk for each node, beside clients; 400 kB files", s, goals...)
 	s.Data = gen.FixedFiles(11, s.Data.Bytes, 32*mb, 0)
 	add("weak/large", "the same with 32 MB files", s, goals...)
+
+	s = Scenario{Nodes: 24, Zones: 3, Cores: 1, InRAM: true, ShardSize: 36 * mb, Probes: 32}
+	s.Data, s.Store.Latency = gen.Config{Bytes: 10_400 * mb, Tables: 1456, Files: 24_760}, 30*time.Millisecond
+	s.Quotas = Quotas{Mean: 0.17, Spread: 0.35, Tunnel: 2, Budget: 3.5}
+	add("weak/fleet", "unequal shares of one core, which the network uses too, beside clients", s, atMost(floorRatio, 1.10), atMost(tailSeconds, 5),
+		atMost(peerShare, 0.02), atMost(movedShare, 0.15), atMost(repeatedShare, 0.01), atMost(stalledNodes, 0), atMost(clientErrors, 0))
+	s.Store.Bandwidth = 170 * mb
+	add("weak/store-bound", "weak/fleet, behind a store that is the limit", s, atMost(stalledNodes, 0), atMost(clientErrors, 0))
 
 	s = Scenario{Nodes: 3, Cores: 2, InRAM: true, Data: gen.FixedFiles(12, 6*gb, 32*mb, 0), Clients: clientRate / 5}
 	add("cpu-bound/busy", "two cores for each node and no caps, beside clients", s,
