@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -49,7 +49,7 @@ for all node credentials that have no name, and is refused while a process still
 			}
 			if len(reply.WaitingFor) > 0 {
 				return fmt.Errorf("the name %q is revoked, but these processes have not confirmed that, and may accept it until they reach the others: %s; "+
-					"stop any that is cut off, and repeat this command once they are back", request.Name, printable(strings.Join(reply.WaitingFor, ", ")))
+					"stop any that is cut off, and repeat this command once they are back", request.Name, printable(units.Some(reply.WaitingFor)))
 			}
 			return env.result(map[string]any{"name": request.Name, "revoked": true},
 				"Revoked all credentials named %q. New ones need another name.", request.Name)

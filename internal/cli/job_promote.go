@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 func newJobPromoteCommand(env *environment) *cobra.Command {
@@ -112,7 +112,7 @@ func summarizePromotion(f *facts, job *api.Job) {
 	if len(following.NodesBehind) > 0 {
 		f.add("Warning", "replicas on %s were not known to have the point when the job ended; "+
 			"their shards have fewer than three copies of it until `longshore status` shows none short of a copy, so keep the repository until then",
-			strings.Join(following.NodesBehind, ", "))
+			units.Some(following.NodesBehind))
 	}
 	if since := following.ReadSinceUnixMs; since > 0 {
 		f.add("Last read", "each pair at most %s before the job ended, so later damage would not show; `longshore verify` reads them all again",

@@ -104,7 +104,7 @@ func describeBench(r bench.Result) string {
 		text.WriteString("; NOT VERIFIED\n")
 	}
 	if len(r.Named) > 0 {
-		fmt.Fprintf(&text, "Named as slow or absent: %s\n", strings.Join(r.Named, ", "))
+		fmt.Fprintf(&text, "Named as slow or absent: %s\n", units.Some(r.Named))
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		fmt.Fprintf(&text, "\n  %-34s %s", name, figure(r.Figures[name]))

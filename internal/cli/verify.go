@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +53,7 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 			}
 			if len(table.Damage) > 0 && table.Problem == "" {
 				repaired++
-				result += "; damage was found and repaired in " + strings.Join(table.Damage, ", ")
+				result += "; damage was found and repaired in " + units.Some(table.Damage)
 			}
 			if len(table.LateNodes) > 0 {
 				short++

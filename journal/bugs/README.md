@@ -729,3 +729,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request's error lost the catalog's advice, now and then](deadline-hides-the-catalogs-answer.md)
 - [Sound nodes were named as making no progress](waiting-nodes-were-called-stalled.md)
 - [A table waited for the move of a replica that it did not need](a-table-waited-for-a-move-of-its-late-replica.md)
+- [A job said that its tables would open in 5 s, three minutes before they did](time-left-counted-only-bytes.md)
+- [A summary listed 56 sound nodes as behind](summary-listed-56-nodes.md)
+- [With full cores, a job blamed its links or its clients](full-cores-were-blamed-on-clients.md)

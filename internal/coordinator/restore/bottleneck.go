@@ -16,6 +16,9 @@ import (
 // machines differ by a factor of two, and one with a single core works in bursts. It affects only what is shown.
 const behindRatio = 0.25
 
+// notableYield is the least share of its speed that a node with full cores must give up for clients to be its limit.
+const notableYield = 0.2
+
 var limitWords = map[pb.JobReport_Limit]string{
 	pb.JobReport_STORE:       "the nodes are waiting for the store",
 	pb.JobReport_PEERS:       "the nodes are waiting for the store",
@@ -57,6 +60,16 @@ func yielded(v *health.View, job *pb.JobRecord) (share float64) {
 	return share
 }
 
+// limitShown returns what limits a node. One that is short of cores takes the delay for a queue on its link, and gives
+// up a little of its speed for that.
+func limitShown(report *pb.JobReport) pb.JobReport_Limit {
+	limit := report.GetLimit()
+	if report.GetShortOfCores() && (limit == pb.JobReport_LINK || limit == pb.JobReport_CLIENTS && report.Yielded < notableYield) {
+		return pb.JobReport_PROCESSOR
+	}
+	return limit
+}
+
 // bottleneck says what holds a loading job up, the most urgent cause first.
 func bottleneck(v *health.View, job *pb.JobRecord) string {
 	flow, nodes := v.Flow(job.Number), working(v, job)
@@ -68,7 +81,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 			return name + ": " + report.Trouble
 		}
 		rateLimited = rateLimited || report.GetRateLimited()
-		if limit := report.GetLimit(); limit != pb.JobReport_NONE {
+		if limit := limitShown(report); limit != pb.JobReport_NONE {
 			if counts[limit]++; counts[limit] > counts[usual] {
 				usual = limit
 			}

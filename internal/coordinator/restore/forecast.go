@@ -2,6 +2,7 @@ package restore
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -38,15 +39,16 @@ func NewForecast(v *health.View, job *pb.JobRecord) *Forecast {
 	if progress.State != api.JobRunning || progress.SecondsLeft < 0 {
 		return nil
 	}
-	f := &Forecast{job: job.Number, start: catalog.JobSpan(job).Start, now: v.Now, secondsLeft: progress.ReadySecondsLeft, layout: v.Layout()}
+	f := &Forecast{job: job.Number, start: catalog.JobSpan(job).Start, now: v.Now, layout: v.Layout()}
+	f.secondsLeft = max(0, firstPassTimeLeft(v, job, progress.SecondsLeft)-openDelay.Seconds())
 	for _, n := range v.Nodes() {
 		f.queues = append(f.queues, v.Status(n.Name).QueueSnapshot(job.Number))
 	}
 	return f
 }
 
-// Openings returns, in key order, when the tables of each unpublished shard are expected to open.
-// It costs time in the job's shards, and may run while the view changes.
+// Openings returns, in key order, when the tables of each unpublished shard are expected to open. It leaves out
+// those that wait for a move. It costs time in the job's shards, and may run while the view changes.
 //
 // Each node works through its replicas in load order, and the time left of the first pass is that of the mean
 // node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
@@ -68,6 +70,7 @@ func (f *Forecast) Openings() []Opening {
 	}
 	var shards []*pb.Shard
 	ahead := map[uint64]float64{} // the same, by the first table of a unit
+	held := map[uint64]bool{}     // likewise
 	for s := range f.layout.ShardsFrom(f.start) {
 		if s.Job != f.job || s.Published {
 			continue
@@ -75,8 +78,11 @@ func (f *Forecast) Openings() []Opening {
 		if shards = append(shards, s); s.State == pb.Shard_LOADING {
 			unit := s.UnitID()
 			ahead[unit] = max(ahead[unit], needed[s.Id])
+		} else if moving(s) {
+			held[s.UnitID()] = true
 		}
 	}
+	shards = slices.DeleteFunc(shards, func(s *pb.Shard) bool { return held[s.UnitID()] })
 	mean := max(total, 1) / max(nodes, 1)
 	openings := make([]Opening, len(shards))
 	for i, s := range shards {

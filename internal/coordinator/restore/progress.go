@@ -108,8 +108,8 @@ func planProgress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 			p.Reload = &api.Reload{}
 			p.Reload.NodeSeconds, p.Reload.ZoneSeconds = plan.ReloadSeconds(job.Bytes, job.ShardSize, int(job.PlannedNodes), rate)
 		}
-		if p.SecondsLeft >= 0 {
-			p.ReadySecondsLeft = p.SecondsLeft * (1 - float64(flow.SecondPassLeft)/float64(max(flow.Left, 1)))
+		if p.ReadySecondsLeft < 0 && !tablesHeldUp(v, job) {
+			p.ReadySecondsLeft = firstPassTimeLeft(v, job, p.SecondsLeft)
 		}
 	}
 	if p.Reason == "" {

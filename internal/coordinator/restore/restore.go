@@ -13,6 +13,8 @@
 //	late.go       hurry the replicas that load after the seal, and note when they have
 //	finish.go     succeed once the cluster is whole, compact and even; resume after damage
 //	timeleft.go   say when it will end
+//	opening.go    say when its last table will open
+//	stall.go      find the nodes that make no progress, and whom others wait for
 //	bottleneck.go say what holds it up
 //	progress.go   describe all this to the operator
 //

@@ -103,6 +103,12 @@ func awaitedSnapshots(v *health.View, job *pb.JobRecord, working []string) strin
 
 // senders returns the nodes that some others wait for, those with most to send first.
 func senders(v *health.View, job *pb.JobRecord, receivers []string) []string {
+	owed := owedBytes(v, job, receivers)
+	return slices.SortedFunc(maps.Keys(owed), func(a, b string) int { return cmp.Or(cmp.Compare(owed[b], owed[a]), cmp.Compare(a, b)) })
+}
+
+// owedBytes returns by sender the bytes that some nodes wait for.
+func owedBytes(v *health.View, job *pb.JobRecord, receivers []string) map[string]int64 {
 	owed := map[string]int64{}
 	for _, node := range receivers {
 		for s, bytes := range awaitedBy(v, job, node) {
@@ -111,7 +117,7 @@ func senders(v *health.View, job *pb.JobRecord, receivers []string) []string {
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Keys(owed), func(a, b string) int { return cmp.Or(cmp.Compare(owed[b], owed[a]), cmp.Compare(a, b)) })
+	return owed
 }
 
 // awaitedBy yields up to awaitedShards of the shards whose leaders a node waits for, and the bytes that it lacks of each.

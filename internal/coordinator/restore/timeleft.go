@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -32,7 +33,7 @@ func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 }
 
 // timeLeftOfNodes is timeLeft for the loading alone. An estimate rests on single nodes' speeds, so it
-// counts only if the whole job's rate, over as long as it looks ahead, bears it out.
+// counts only if the whole job's rate, over as long as it looks ahead, bears it out, or if those speeds have lasted.
 func timeLeftOfNodes(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
 	longest := min(max(schedule.Recent, flow.MeasuredAlike()), longestSpan)
@@ -40,13 +41,29 @@ func timeLeftOfNodes(v *health.View, job *pb.JobRecord) float64 {
 	if left == 0 {
 		left, share = timeLeftAtMeanRate(v, job), 1
 	}
-	if rate, known := flow.Rate(min(longest, max(schedule.Recent, schedule.Span(left)))); known {
-		left = schedule.Credible(left, flow.Left, rate)
+	rate, known := flow.Rate(min(longest, max(schedule.Recent, schedule.Span(left))))
+	if known && schedule.Credible(left, flow.Left, rate) < 0 && (rate == 0 || !lasting(v, job, left, longest)) {
+		return -1
 	}
 	if left < 0 || math.IsInf(left, 1) || share == 0 {
 		return -1
 	}
 	return left * share
+}
+
+// lasting reports whether the nodes' latest speeds, and their mean speeds over a long span, both give about the same time
+// as an estimate. A node that is steadily slow, and keeps its work, then sets the time however fast the others are.
+func lasting(v *health.View, job *pb.JobRecord, estimate float64, span time.Duration) bool {
+	const ratio = 1.5
+	agrees := func(span time.Duration) bool {
+		speeds, median := v.Speeds(job.Number, span)
+		if median == 0 {
+			return false
+		}
+		other := lastEnd(v, job, speeds, median)
+		return max(estimate, other) < ratio*min(estimate, other)
+	}
+	return span >= shortestSpan && agrees(span) && agrees(2*schedule.Recent) && len(stuckNodes(v, job)) == 0
 }
 
 // timeLeftAtPresentSpeeds goes by speeds over at most the given span. It returns zero if there are none.
@@ -68,7 +85,30 @@ func timeLeftAtPresentSpeeds(v *health.View, job *pb.JobRecord, longest time.Dur
 		// Nodes that wait for the store have no speed of their own: when one ends, the others get its share.
 		return float64(flow.Left)/whole + schedule.Delay
 	}
-	return lastFinish(v, job, speeds, median) + endDelay
+	return lastEnd(v, job, speeds, median)
+}
+
+// lastEnd returns when the job will have loaded at some speeds, whose median is not zero.
+func lastEnd(v *health.View, job *pb.JobRecord, speeds map[string]float64, median float64) float64 {
+	all := func(n *health.Status) int64 { return n.Left[job.Number] }
+	return max(lastFinish(v, job, speeds, all, meanShard(job)/median/2), lastSnapshot(v, job, speeds, median)) + endDelay
+}
+
+func meanShard(job *pb.JobRecord) float64 { return float64(job.Bytes) / float64(max(1, job.Shards)) }
+
+// lastSnapshot returns when the last of the snapshots that nodes wait for will have arrived. No other node can take that
+// work, from a receiver or from a sender. A sender is taken to send as fast as the median node loads.
+func lastSnapshot(v *health.View, job *pb.JobRecord, speeds map[string]float64, median float64) (last float64) {
+	nodes := working(v, job)
+	for _, node := range nodes {
+		if bytes := v.Status(node).AwaitedLeft(job.Number); bytes > 0 {
+			last = max(last, float64(bytes)/cmp.Or(speeds[node], median))
+		}
+	}
+	for _, bytes := range owedBytes(v, job, nodes) {
+		last = max(last, float64(bytes)/median)
+	}
+	return last
 }
 
 // sharingFactor returns the part of its time at present speeds that a job will need, or zero if it is not loading.
@@ -95,15 +135,18 @@ func mostWait(v *health.View, job *pb.JobRecord) bool {
 	return 2*waiting > len(nodes)
 }
 
-// lastFinish returns when the last node will end. Nodes that can take each other's work end together, give or
-// take half a shard, unless the balance bound holds the fast ones back.
-func lastFinish(v *health.View, job *pb.JobRecord, speeds map[string]float64, median float64) (last float64) {
-	shard, most := float64(job.Bytes)/float64(max(1, job.Shards)), balance.MostReplicas(v)
+// lastFinish returns when the last node will have loaded its backlog. Nodes that can take each other's work end
+// together, within spread seconds, unless the balance bound holds the fast ones back.
+func lastFinish(v *health.View, job *pb.JobRecord, speeds map[string]float64, backlog func(*health.Status) int64, spread float64) (last float64) {
+	if job.Request.Policy.GetStayPut() {
+		spread = math.Inf(1)
+	}
+	shard, most := meanShard(job), balance.MostReplicas(v)
 	extra := func(w *schedule.Worker) float64 { return shard * float64(max(0, most-v.Holding(w.Name).Replicas)) }
 
 	var all []*schedule.Worker
 	for _, n := range v.Usable() {
-		all = append(all, &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(v.Status(n.Name).Left[job.Number])})
+		all = append(all, &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(backlog(v.Status(n.Name)))})
 	}
 	zone := func(w *schedule.Worker) string { return v.Node(w.Name).Zone }
 	groups, orphans := pools(job, all, zone), orphaned(v, job)
@@ -118,7 +161,7 @@ func lastFinish(v *health.View, job *pb.JobRecord, speeds map[string]float64, me
 			alone = max(alone, w.Finish())
 		}
 		together := schedule.Pool(workers, more, extra)
-		last = max(last, together, min(alone, together+shard/median/2))
+		last = max(last, together, min(alone, together+spread))
 	}
 	return last
 }

@@ -65,6 +65,7 @@ type Loader struct {
 	repairBytes atomic.Int64 // as in a JobReport
 	// partsReadBack counts the key ranges that read-backs have summed.
 	partsReadBack atomic.Int64
+	contention    limits.Contention
 
 	longReadBack   int64 // bytes, for all the cores
 	maxConnections int   // to stores
