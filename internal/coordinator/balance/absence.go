@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -50,6 +51,17 @@ func (r *Round) newGrace() grace {
 		}
 	}
 	return p
+}
+
+// forZone returns the wait for a replica of an unpublished shard whose whole zone has been away for so long. Giving the zone up throws
+// away what it has loaded, and all that moves must move back. So the wait is longer by the time that the job had run before.
+func (p grace) forZone(v *health.View, s *pb.Shard, away time.Duration) time.Duration {
+	job := v.Job(s.Job)
+	if job == nil || s.LoadOrder().Wanted() {
+		return p.with(s)
+	}
+	ran := v.Now.Sub(time.UnixMilli(job.OpenedMs)) - away
+	return min(p.with(s)+max(0, ran), AbsenceTimeout)
 }
 
 // with returns the wait for a replica of s.

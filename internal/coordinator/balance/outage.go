@@ -33,6 +33,19 @@ func (b *Balancer) awaited(v *health.View, n *pb.NodeRecord) bool {
 	return awaited || v.Maintenance(n.Name) > 0
 }
 
+// keptForZone reports whether a replica of an unpublished shard is waited for because its whole zone is away, or has just returned.
+func (b *Balancer) keptForZone(v *health.View, s *pb.Shard, replica *pb.Replica, p grace) bool {
+	_, awaited := b.awaitedZones[v.Node(replica.Node).Zone]
+	away := v.Away(replica.Node)
+	return awaited && away <= p.forZone(v, s, away) && !v.Unrecoverable(s, replica) && v.Node(replica.Node).State == pb.NodeRecord_ACTIVE
+}
+
+// stoppedByZone reports whether an unpublished shard does not serve, and may do so again when a zone returns. Repair would start it afresh.
+func (b *Balancer) stoppedByZone(v *health.View, s *pb.Shard, p grace) bool {
+	return s.State == pb.Shard_SEALED && !s.Published && !v.Availability(s).Serves() &&
+		slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return b.keptForZone(v, s, r, p) })
+}
+
 // awaitsNodes reports whether nodes are away that may soon return. A zone then looks smaller than
 // it is, so no replica that works is doubled up for lack of a place in it.
 func (r *Round) awaitsNodes() bool {

@@ -91,7 +91,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 			continue
 		}
 		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
-			return !s.Reshaping() && (noRoom[id] == replica.Id || b.unfit(v, s, replica, grace)) && r.replace(s, replica)
+			return !s.Reshaping() && !b.stoppedByZone(v, s, grace) && (noRoom[id] == replica.Id || b.unfit(v, s, replica, grace)) && r.replace(s, replica)
 		})
 		if i < 0 {
 			continue
@@ -175,7 +175,10 @@ func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p gra
 	if v.Unrecoverable(s, replica) || replica.Abandoned || n.State == pb.NodeRecord_DRAINING {
 		return true
 	}
-	return v.HeldUp(s, replica) > p.with(s) && (!s.Published || !b.awaited(v, n))
+	if s.Published {
+		return v.HeldUp(s, replica) > p.with(s) && !b.awaited(v, n)
+	}
+	return v.HeldUp(s, replica) > p.with(s) && (v.Away(n.Name) <= 0 || !b.keptForZone(v, s, replica, p))
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and

@@ -38,7 +38,8 @@ type Round struct {
 	Commands []*pb.Command
 
 	mean      float64 // replicas of a node
-	most      int     // replicas that MaxSkew allows one node
+	most      int     // replicas that MaxSkew allows one node, once the targets have all of them
+	mostAtEnd int     // the same, by the mean that a job will probably end with
 	weighings int     // of targets, so far
 	busy      map[uint64]bool
 	putOff    map[string]int      // by zone: absent replicas whose best target was busy
@@ -85,6 +86,23 @@ func (r *Round) Follow(earlier []*pb.Command) {
 func (r *Round) boundFor(shards int) {
 	r.mean = meanReplicas(shards, len(r.Targets))
 	r.most = Most(r.mean, MaxSkew)
+	r.mostAtEnd = Most(r.meanAtEnd(shards), MaxSkew)
+}
+
+// meanAtEnd is the mean if the absent nodes that still have a share return, and the others keep what is left on them.
+func (r *Round) meanAtEnd(shards int) float64 {
+	absent := r.View.Absent()
+	replicas, nodes := float64(catalog.Copies*shards), len(r.Targets)
+	least := meanReplicas(shards, nodes+len(absent)) / 2
+	for _, name := range absent {
+		if held := float64(r.View.Holding(name).Replicas); held >= least {
+			nodes++
+		} else {
+			replicas -= held
+		}
+	}
+	// The merges that a job waits for lower the mean. If they are many, they lower each node's count too.
+	return replicas/float64(max(1, nodes)) - min(meanReplicas(r.View.Count(health.IsMergeDue), nodes), 0.5)
 }
 
 func meanReplicas(shards, nodes int) float64 {
@@ -135,6 +153,9 @@ func (r *Round) mayCopyTo(t *Target, most int) bool {
 
 // Crowded reports whether one more replica would put t past the balance bound.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
+
+// MayGain reports whether t could keep one more replica when a job ends. While nodes are absent, that allows less than Crowded.
+func (r *Round) MayGain(t *Target) bool { return t.Replicas < r.mostAtEnd }
 
 // AtMinimum reports whether t has no replica to spare above what a healthy node must hold when a job succeeds.
 func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
@@ -197,7 +218,8 @@ func (r *Round) Harm(s *pb.Shard, from *pb.Replica, t *Target) int {
 }
 
 // Best returns the target that should replace a replica, or nil if none fits.
-// It keeps the balance bound first, then zones apart, then the limit on partners, then cost low. An infinite cost rules a target out.
+// It keeps the balance bound first, then zones apart, then MayGain, then the limit on partners, then cost low.
+// An infinite cost rules a target out.
 func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) *Target {
 	return r.BestOf(r.Targets, s, from, cost)
 }
@@ -225,6 +247,9 @@ func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost fu
 		}
 		if r.Crowded(t) && t.Name != from.Node {
 			rank += 5
+		}
+		if rank *= 2; !r.MayGain(t) && t.Name != from.Node {
+			rank++
 		}
 		if rank *= catalog.Copies; best != nil && rank > bestRank {
 			continue

@@ -167,7 +167,7 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 	}
 	b.nextZonePass = v.Now.Add(pause)
 	open := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool {
-		return r.Crowded(t) || t.Room <= 0 || !v.NodeVerdict(t.Name).Fit(health.ToTakeExtraWork)
+		return !r.MayGain(t) || t.Room <= 0 || !v.NodeVerdict(t.Name).Fit(health.ToTakeExtraWork)
 	})
 	if len(open) == 0 {
 		return
@@ -184,7 +184,7 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 				continue
 			}
 			to := r.BestOf(open, s, from, func(t *Target) float64 {
-				if r.Crowded(t) || !r.mayCopyTo(t, evenFilling) || r.Harm(s, from, t) >= 0 {
+				if !r.MayGain(t) || !r.mayCopyTo(t, evenFilling) || r.Harm(s, from, t) >= 0 {
 					return math.Inf(1)
 				}
 				return float64(t.Replicas)
