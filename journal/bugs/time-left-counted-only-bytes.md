@@ -20,8 +20,11 @@ It also reached zero with the last byte, though a table then waits for a read-ba
 | A slow node keeps its work | 162 | 74 | Within the test's bounds |
 
 With 12 real nodes under CPU quotas, one of which was paused for good, the time to the job's end was given in 140 of 151 polls. After the fault it was off by −30% to +37%. No time was given for the tables, which waited a minute for repairs.
+With one killed, it was given in 117 of 202 polls, and was off by −62% to +42% (median −4%). The tables' time was given in 18 of 99, and was 44 to 66% short.
+There one node ended up with all the work that was left, on a machine whose load average was over 100. We did not establish whether its speed fell, or the estimate counted on help that never came.
 
 **What remains.** Nothing foresees a fault, or the moves and merges with which a job settles; in that phase the time left is unknown.
+A table whose shard loses a node [still waits for the repair](a-table-waited-for-a-move-of-its-late-replica.md): in the paused run, for 56 s after the last seal.
 
 **Cost.** A few more passes over the nodes for each description of a job.
 
