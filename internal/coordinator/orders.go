@@ -145,9 +145,9 @@ func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Or
 		}
 	}
 	for _, job := range jobs {
-		if job.RateLimit != 0 {
+		if sharing := v.SharingOn(job.Job, s.node); job.RateLimit != 0 || sharing != job.Sharing {
 			job = proto.CloneOf(job)
-			job.RateLimit = restore.Share(v, job, s.node)
+			job.RateLimit, job.Sharing = restore.Share(v, job, s.node), sharing
 		}
 		if sent := s.jobs[job.Job]; sent != job && !proto.Equal(sent, job) {
 			orders.Jobs = append(orders.Jobs, job)

@@ -1,4 +1,4 @@
-// Package pace decides how fast a node downloads, and from where. Nobody tells a node how fast its
+// Package pace decides how fast a node downloads. Nobody tells a node how fast its
 // link, its disk or the store is, so each controller works from what it measures:
 //
 //   - [Window]: how much may be in flight, how large a request should be, and when one has stalled
@@ -6,7 +6,6 @@
 //   - [DiskGovernor] and [LinkGovernor]: the rate at which the queue of a disk or a link can be kept short
 //   - [WriteWindow]: how many writes a shard's log may have yet to commit
 //   - [Delay]: how long another process's messages have queued
-//   - [Chooser]: whether replicas should share one download
 //   - [Lists]: how many shards' file entries to ask the coordinator for at once
 //
 // All are plain state machines with usable zero values. They have no clock, lock or goroutine: the

@@ -32,6 +32,7 @@ type Flow struct {
 	jobs         int            // how many were running then
 	jobsChanged  time.Time      // when that last changed
 	first        first
+	sharing      sharing
 
 	steps     schedule.Meter // of the leader: see stepsOf
 	stepsDone int64
@@ -264,6 +265,7 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 		if store+peer > 0 {
 			f.followFirst()
 		}
+		v.noteIntake(r.Job, n, n.Jobs[r.Job].GetIntake(), r.Intake)
 	}
 	v.setJobs(n, jobs)
 }

@@ -21,7 +21,7 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 		}
 		orders = append(orders, &pb.JobOrder{
 			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Point: job.Point, Source: source, Policy: r.Policy,
-			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
+			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer, Sharing: v.Flow(job.Number).Sharing(),
 			ReadBack: r.Policy.GetVerifyAtEnd() && catalog.Planned(job) && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
 			// Under a rate limit, a node that waited would waste its part.
 			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),

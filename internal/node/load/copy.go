@@ -43,7 +43,7 @@ func lengthOf(pieces []piece) (bytes int64) {
 
 // startCopies asks peers for the files that they have, in loading order, while the budget lasts.
 func (l *Loader) startCopies(j *job, now time.Time) {
-	if !j.runs() || !j.mode().Copies() {
+	if !j.copiesFromPeers() {
 		return
 	}
 	size := max(int64(l.inflow*copyTime.Seconds()), minCopy)
@@ -158,7 +158,7 @@ func (l *Loader) judgeSources(j *job, now time.Time) {
 		}
 	}
 	for q := range l.requests {
-		if d := q.download; d.job == j && j.mode().Copies() && q.file.heldBy&d.sources != 0 && now.Sub(q.sent) > overtakeAfter {
+		if d := q.download; d.job == j && j.copiesFromPeers() && q.file.heldBy&d.sources != 0 && now.Sub(q.sent) > overtakeAfter {
 			q.cancel(errOvertaken)
 		}
 	}

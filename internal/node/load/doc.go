@@ -13,7 +13,7 @@
 //
 // One scheduler (schedule.go, tick.go) sends every job's requests within one budget, which the
 // controllers of package pace set, and within the node's budgets for its disk and link (yield.go).
-// When the store is the limit, a shard's replicas divide its files among them (peers.go) and copy
+// When the store is the limit (sharing.go), a shard's replicas divide its files among them (peers.go) and copy
 // them from each other (copy.go, serve.go). If the backup has mirrors, each request goes to the
 // location that has failed its file least (location.go).
 //

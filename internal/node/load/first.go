@@ -3,8 +3,6 @@ package load
 import (
 	"slices"
 	"time"
-
-	"github.com/longshore-db/longshore/internal/pace"
 )
 
 // firstTimeout is how long the tables that are wanted first may stand still before others pass them.
@@ -45,7 +43,7 @@ func (j *job) inFirstPass() bool {
 func (j *job) pressing() []*download {
 	firsts := j.firsts()
 	only := len(firsts) > 0 && j.precedence.still < firstTimeout
-	if j.runs() && j.mode() == pace.Shared {
+	if j.storeLimits() {
 		only = j.order.FirstPending
 	}
 	if only {

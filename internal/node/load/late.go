@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -196,17 +194,6 @@ func (l *Loader) lateTrouble(job uint64) string {
 		}
 	}
 	return ""
-}
-
-// storeLimits reports whether a job shares downloads, and not only for a trial.
-func (j *job) storeLimits() bool {
-	return j.shares() && (j.mode() == pace.Shared || j.chooser.Sharing())
-}
-
-// sparesStore reports whether the operator or the store itself has said that the store is the limit. A trial's verdict is
-// not enough to give a replica up: it may be reversed in seconds, and giving up never is.
-func (j *job) sparesStore() bool {
-	return j.storeLimits() && (j.order.Source == api.Source_SOURCE_PEERS || j.throttle.Rate() > 0)
 }
 
 // choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is

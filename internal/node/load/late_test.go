@@ -9,7 +9,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -65,9 +64,7 @@ func TestTheSecondPassWaitsUntilTheFirstIsStored(t *testing.T) {
 
 func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
 	j := &job{order: &pb.JobOrder{}}
-	for j.mode() != pace.Trying {
-		j.chooser.Tick(pace.Sample{Time: time.Second, Store: 1 << 20, Hungry: true, Reading: true, Left: 1 << 30})
-	}
+	j.sharing.follow(pb.Sharing_SHARING_TRIAL)
 	j.moved.at = time.Now()
 	r := &replica{id: 1, job: j, shard: &pb.Shard{State: pb.Shard_SEALED, Replicas: []*pb.Replica{{Id: 1, Late: true}}}}
 	if new(Loader).choosePasses(j); j.onePass || r.unsupplied(0, j.moved.at) {
@@ -78,9 +75,7 @@ func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
 // Each change of mind ends some watches of peers and begins others, and each watch is a connection.
 func TestTheChoiceOfPassesDoesNotUndoItself(t *testing.T) {
 	l, j := idleLoader(&pb.JobOrder{Source: api.Source_SOURCE_AUTO})
-	for j.mode() != pace.Trying {
-		j.chooser.Tick(pace.Sample{Time: time.Second, Store: 1 << 20, Hungry: true, Reading: true, Left: 1 << 30})
-	}
+	j.sharing.follow(pb.Sharing_SHARING_TRIAL)
 	for i, members := range [][]*pb.Replica{{{Id: 1, Late: true}, {Id: 3, Late: true}}, {{Id: 2}, {Id: 4, Late: true}}} {
 		id := uint64(i + 1)
 		span := keys.TableSpan(id)

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -20,7 +19,7 @@ func TestWritesThatQueueBehindBusyCoresDoNotBlameTheDisk(t *testing.T) {
 	limit := func() pb.JobReport_Limit {
 		n.Loader.mu.Lock()
 		defer n.Loader.mu.Unlock()
-		return n.limitOf(n.job(noJob), pace.Sample{})
+		return n.limitOf(n.job(noJob), sample{})
 	}
 	eventually(t, "the disk is the limit", func() bool { return limit() == pb.JobReport_DISK })
 

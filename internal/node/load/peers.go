@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -32,9 +31,6 @@ const (
 	// sharedShards is how many of a job's downloads are shared at once. A node that is that far ahead of its
 	// peers reads their files for them.
 	sharedShards = 10
-	// Sharing a shard takes a connection to watch each peer, and one to copy. Opening one takes about handshakeBytes.
-	connectionsPerShard = 3
-	handshakeBytes      = 24 << 10
 
 	// A peer is dead after peerGrace without a byte. It also waits that long for its orders to catch up with a watcher's.
 	peerGrace = 2 * time.Second
@@ -76,11 +72,6 @@ type peer struct {
 type shun struct {
 	until    time.Time
 	failures int
-}
-
-// shares reports whether the job's replicas divide the reading of the store among them.
-func (j *job) shares() bool {
-	return j.runs() && (j.mode().Copies() || j.mode() == pace.Measuring && j.chooser.Sharing())
 }
 
 // steerPeers starts the watches that a job's mode calls for, and ends the others.
@@ -191,7 +182,7 @@ func (l *Loader) awaitsPeers(d *download, now time.Time) bool {
 
 // copyLeft returns the bytes that a job under a rate limit has yet to copy from peers.
 func (l *Loader) copyLeft(j *job) (bytes int64) {
-	if j.order.RateLimit == 0 || j.mode() != pace.Shared && !j.chooser.Sharing() || !j.shares() {
+	if j.order.RateLimit == 0 || !j.storeLimits() {
 		return 0
 	}
 	now := time.Now()

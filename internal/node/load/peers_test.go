@@ -11,7 +11,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -84,7 +83,7 @@ func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {
 	// The followers share from their first file on, as after a time of throttling. The leader has no order yet.
 	for _, n := range followers {
 		n.loadAs(&pb.JobOrder{Job: testJob})
-		n.locked(func() { n.jobs[testJob].chooser.Tick(pace.Sample{Throttled: true}) })
+		n.locked(func() { n.jobs[testJob].sharing.refused = refusalMemory })
 		n.Want(s, n.id)
 	}
 	for _, n := range followers {
@@ -114,7 +113,7 @@ func TestRefusedNodesReadForALeaderThatHasNotBegun(t *testing.T) {
 	}
 	for _, n := range followers {
 		eventually(t, "refusals make the follower share", func() (sharing bool) {
-			n.locked(func() { sharing = n.jobs[testJob].chooser.Sharing() })
+			n.locked(func() { sharing = n.jobs[testJob].storeLimits() })
 			return sharing
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -143,20 +142,6 @@ func (l *Loader) dispatch(now time.Time) {
 // tokens returns the job's fixed number of requests, or zero if its pace adapts.
 func (j *job) tokens() int { return int(j.order.GetPolicy().GetFixedTokens()) }
 
-// mode returns where a running job gets the shards that other nodes are to lead.
-func (j *job) mode() pace.Mode {
-	switch j.order.Source {
-	case api.Source_SOURCE_STORE:
-		if j.stranded { // it would otherwise hold up the whole job
-			return pace.Shared
-		}
-		return pace.Direct
-	case api.Source_SOURCE_PEERS:
-		return pace.Shared
-	}
-	return j.chooser.Mode()
-}
-
 // mayRequest reports whether every limit lets a download send a request now.
 func (l *Loader) mayRequest(d *download, now time.Time) bool {
 	j := d.job
@@ -223,8 +208,8 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 		return l.nextShared(j, now)
 	}
 	// Within a priority, a node's own shards go first at the end, which leaves no read-back for last.
-	// So do those that are wanted first while it measures the store, which wastes nothing if it then shares.
-	hurried := j.mode() == pace.Measuring && len(j.firsts()) > 0
+	// So do those that are wanted first while the job is new, which wastes nothing if it then shares.
+	hurried := j.order.Source == api.Source_SOURCE_AUTO && l.window.Rising() && len(j.firsts()) > 0
 	ownFirst := j.tokens() == 0 && (j.ending() || hurried)
 	var second *download // to be taken if nothing better follows
 	for _, d := range j.pressing() {

@@ -1,0 +1,231 @@
+package schedule
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// The store's rate has settled once a sample is no more than rising times those before it.
+	rising = 1.15
+	// It is not measured while copies that had begun still bring strayShare of the bytes.
+	strayShare = 0.1
+	// No trial is made unless nodes spend waitingShare of their time waiting for bytes, with their disks and processors idle.
+	waitingShare = 0.7
+	// Nor is one made with less than leastLeft to go.
+	leastLeft = 3 * time.Second
+
+	// A sample speaks for sharing if that brought shareGain times the bytes. It speaks against if peers sent tellingShare
+	// of them and under addedShare of those came on top, or if the rate fell to lossShare. Any other says nothing.
+	shareGain, tellingShare, addedShare, lossShare = 1.25, 0.15, 0.3, 0.8
+	// A trial ends once one side leads by so many samples, or after longestTrial.
+	leadFor, leadAgainst = 4, 2
+	longestTrial         = 30 * time.Second
+	// A gain of plainGain, which two trials found or which sets a zone apart, is more than chance or a slow start gives.
+	plainGain = 2
+
+	// A verdict is checked after its first wait, and then ever more rarely. One for sharing is checked sooner, since the
+	// copies only pause for that, and catch up afterwards. A zone whose links they fill cannot, and waits longest.
+	firstSharedWait, longestSharedWait = 5 * time.Second, 2 * time.Minute
+	firstDirectWait, longestDirectWait = time.Minute, 15 * time.Minute
+	waitGrowth                         = 3
+	// Nodes that do not share are tried again early once their last trial would have counted as a gain for fallenTime.
+	fallenTime = 3 * time.Second
+)
+
+// Intake sums what some nodes received while they had downloads.
+type Intake struct {
+	Store, Peers  int64         // bytes
+	Time, Waiting time.Duration // of all the nodes together
+}
+
+// Add adds another's sums.
+func (i *Intake) Add(more Intake) {
+	*i = Intake{i.Store + more.Store, i.Peers + more.Peers, i.Time + more.Time, i.Waiting + more.Waiting}
+}
+
+// rate returns the bytes a second of the mean node.
+func (i Intake) rate() float64 { return float64(i.Store+i.Peers) / i.Time.Seconds() }
+
+func (i Intake) waits() bool { return i.Waiting.Seconds() >= waitingShare*i.Time.Seconds() }
+
+// A Sample is what a job's nodes received in a stretch of time, all of it under the Chooser's present orders.
+type Sample struct {
+	Time  time.Duration
+	Zones map[string]Intake
+	// Left is the bytes that the mean node has yet to load. It is zero if no trial is possible, or worth its connections.
+	Left int64
+}
+
+// rates are the bytes a second of the mean node: over all, in the slowest zone, and in the median one.
+type rates struct{ all, slowest, median float64 }
+
+// sum returns a sample's total, its rates, and its thin zones: those that wait for bytes and get far fewer than the median one.
+func (s Sample) sum() (all Intake, r rates, thin []string) {
+	zones := slices.SortedFunc(maps.Values(s.Zones), func(a, b Intake) int { return cmp.Compare(a.rate(), b.rate()) })
+	r.slowest, r.median = zones[0].rate(), zones[len(zones)/2].rate()
+	for name, zone := range s.Zones {
+		if all.Add(zone); zone.waits() && shareGain*zone.rate() < r.median {
+			thin = append(thin, name)
+		}
+	}
+	r.all = all.rate()
+	return all, r, thin
+}
+
+// then returns the mean of these rates and later ones. Zero rates do not count.
+func (r rates) then(later rates) rates {
+	if r.all == 0 {
+		return later
+	}
+	return rates{(r.all + later.all) / 2, (r.slowest + later.slowest) / 2, (r.median + later.median) / 2}
+}
+
+// beats reports whether a job would end much sooner at these rates than at others. The slowest zone counts only if it is thin.
+func (r rates) beats(other rates, thin []string) bool {
+	return r.all > shareGain*other.all || len(thin) > 0 && r.slowest > shareGain*other.slowest && r.all > other.all
+}
+
+type phase int
+
+const (
+	measuring phase = iota // the store alone
+	trying                 // copies as well
+	settled
+)
+
+// A verdict says which nodes share downloads.
+type verdict struct {
+	sharing bool
+	only    []string // the zones that do, unless all do
+	plain   bool     // see plainGain
+}
+
+// Chooser decides whether a job's replicas share downloads. A full store looks like full links, so it makes a trial: if
+// copying from peers as well brings in more bytes, for the job or for a zone that was behind, the store or that zone's path
+// to it was the limit. The rates are sums over many nodes, so that one node's read-back or busy moment decides nothing.
+type Chooser struct {
+	verdict verdict
+	wait    time.Duration // before it is checked
+	phase   phase
+	spent   time.Duration // in the phase
+
+	alone  rates         // without copies
+	thin   []string      // the zones that were thin in every sample of those
+	tried  rates         // with copies, late in the last trial
+	lead   int           // of its samples for sharing over those against
+	fallen time.Duration // for which the rates have been well below that trial's
+}
+
+// TakeOver returns a Chooser that goes on from the order which a node has from an earlier leader.
+func TakeOver(order pb.Sharing) *Chooser {
+	if order.HasVerdict() {
+		return &Chooser{verdict: verdict{sharing: true}, wait: firstSharedWait, phase: settled}
+	}
+	return &Chooser{}
+}
+
+// Order returns what the nodes that the verdict concerns are to do now. A nil Chooser has not decided.
+func (c *Chooser) Order() pb.Sharing {
+	if c == nil {
+		return pb.Sharing_SHARING_UNDECIDED
+	}
+	return c.order(c.verdict.sharing)
+}
+
+// OrderIn returns what the nodes of one zone are to do now.
+func (c *Chooser) OrderIn(zone string) pb.Sharing {
+	if c == nil || c.verdict.only == nil {
+		return c.Order()
+	}
+	return c.order(slices.Contains(c.verdict.only, zone))
+}
+
+func (c *Chooser) order(sharing bool) pb.Sharing {
+	switch {
+	case sharing && c.phase == measuring:
+		return pb.Sharing_SHARING_PAUSED
+	case sharing && c.verdict.plain:
+		return pb.Sharing_SHARING_FULLY
+	case sharing:
+		return pb.Sharing_SHARING_ON
+	case c.phase == trying:
+		return pb.Sharing_SHARING_TRIAL
+	}
+	return pb.Sharing_SHARING_OFF
+}
+
+// Tick advances by one sample.
+func (c *Chooser) Tick(s Sample) {
+	c.spent += s.Time
+	all, now, thin := s.sum()
+	copied := float64(all.Peers) / all.Time.Seconds()
+	worth := float64(s.Left) > now.all*leastLeft.Seconds()
+	waits := all.waits() || len(thin) > 0
+	switch {
+	case c.phase == measuring && (c.verdict.sharing || worth && waits) && copied < strayShare*now.all:
+		c.measure(now, thin)
+	case c.phase == measuring:
+		c.alone = rates{}
+	case c.phase == trying:
+		c.try(now, copied)
+	default:
+		allShare := c.verdict.sharing && c.verdict.only == nil
+		if c.fallen += s.Time; allShare || !waits || !c.tried.beats(now, thin) {
+			c.fallen = 0
+		}
+		if worth && (c.spent >= c.wait || c.fallen >= fallenTime) {
+			*c = Chooser{verdict: c.verdict, wait: c.wait}
+		}
+	}
+}
+
+// measure begins a trial once the store's rate has settled.
+func (c *Chooser) measure(now rates, thin []string) {
+	if c.alone.all > 0 {
+		thin = slices.DeleteFunc(thin, func(zone string) bool { return !slices.Contains(c.thin, zone) })
+		if now.all <= rising*c.alone.all {
+			c.phase, c.spent = trying, 0
+		}
+	}
+	c.alone, c.thin = c.alone.then(now), thin
+}
+
+// try weighs a sample of a trial, in which peers sent the mean node so many bytes a second.
+func (c *Chooser) try(now rates, copied float64) {
+	added, gains := now.all-c.alone.all, now.beats(c.alone, c.thin)
+	switch {
+	case gains && len(c.thin) > 0 && now.slowest > 2*plainGain*c.alone.slowest:
+		c.lead += 2 // shards that are sealed meanwhile leave the zone late replicas
+	case gains && copied > added/2: // otherwise it is the store that has got faster
+		c.lead++
+	case gains || copied >= tellingShare*now.all && added < addedShare*copied || now.all < lossShare*c.alone.all:
+		c.lead--
+	}
+	if c.tried = c.tried.then(now); c.lead >= leadFor || c.lead <= -leadAgainst || c.spent >= longestTrial {
+		c.decide()
+	}
+}
+
+func (c *Chooser) decide() {
+	v := verdict{sharing: c.lead > 0}
+	first, longest := firstDirectWait, longestDirectWait
+	switch {
+	case v.sharing && len(c.thin) > 0 && c.tried.median <= shareGain*c.alone.median:
+		v.only, v.plain = c.thin, c.tried.slowest > plainGain*c.alone.slowest
+		if first, longest = firstSharedWait, longestSharedWait; v.plain {
+			first = longest
+		}
+	case v.sharing:
+		v.plain = c.verdict.sharing && c.tried.all > plainGain*c.alone.all
+		first, longest = firstSharedWait, longestSharedWait
+	}
+	if v.sharing != c.verdict.sharing {
+		c.wait = 0
+	}
+	c.verdict, c.wait, c.phase, c.spent = v, min(max(waitGrowth*c.wait, first), longest), settled, 0
+}

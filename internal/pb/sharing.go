@@ -1,0 +1,11 @@
+package pb
+
+// HasVerdict reports whether the order says that the store is the limit, which a trial does not.
+func (s Sharing) HasVerdict() bool {
+	return s == Sharing_SHARING_ON || s == Sharing_SHARING_FULLY || s == Sharing_SHARING_PAUSED
+}
+
+// Copies reports whether a node that has the order copies files from its peers.
+func (s Sharing) Copies() bool {
+	return s == Sharing_SHARING_ON || s == Sharing_SHARING_FULLY || s == Sharing_SHARING_TRIAL
+}
