@@ -78,8 +78,8 @@ func (w *Window) Streams() int { return w.large }
 // InFlight returns the number of requests between Take and Give.
 func (w *Window) InFlight() int { return w.requests }
 
-// Surplus returns the bytes of small requests in flight beyond those that cover the store's latency.
-func (w *Window) Surplus() int64 { return max(0, w.bytes-int64(w.rate*w.latency.Seconds())) }
+// Surplus returns the bytes of small requests in flight beyond those that cover the store's latency, at rate bytes a second.
+func (w *Window) Surplus(rate float64) int64 { return max(0, w.bytes-int64(rate*w.latency.Seconds())) }
 
 func (w *Window) horizon() time.Duration { return clamp(latencies*w.latency, minHorizon, maxHorizon) }
 

@@ -172,8 +172,8 @@ func readers(cores int) int { return max(cores/2, min(cores, 2)) }
 
 // readingBack reports whether read-backs leave no room for another request.
 func (l *Loader) readingBack() bool {
-	// Requests that keep to the disk's rate crowd nothing out, and two for small files would leave the disk idle.
-	if l.Engine.Budget().Holding() {
+	// Requests that wait for the disk crowd nothing out, and two for small files would leave the disk idle.
+	if l.Engine.Budget().Limiting() {
 		return l.behind.long > 1
 	}
 	// Several short ones pile up too, if streams take the readers' cores.

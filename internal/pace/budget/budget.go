@@ -37,6 +37,8 @@ const (
 	clientMemory = 30 * time.Second
 	// Idle work waits until no other has run for idleGap, but for at most twice that at a time.
 	idleGap = time.Second
+	// limitMemory outlasts the time for which other work may keep the processors from filling a disk.
+	limitMemory = 10 * time.Second
 )
 
 // Class says how a piece of background work ranks against clients and other work.
@@ -73,8 +75,10 @@ type Budget struct {
 	afterFunc func(time.Duration, func()) *time.Timer
 
 	clientAt, workedAt moment       // of the last client request, and of the last work that was not Idle
+	queuedAt           moment       // when a write last had to wait for its turn
 	clientBytes        atomic.Int64 // that have ever crossed a link
 	delays             delays       // of those, in the step
+	waits              waits        // of the work, for a processor
 	quickest           atomic.Int64 // the shortest time that a disk's bulk write has taken
 
 	mu                sync.Mutex
@@ -223,10 +227,11 @@ func (b *Budget) Count(n int64, backlog bool) {
 }
 
 // Backlogged reports whether so many writes wait for their turn, with the bytes that are coming, that more would only wait too.
+// That may be so while none waits: were a whole window of requests to start then, their answers would crowd clients out.
 func (b *Budget) Backlogged(coming int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.writes.waiting) > 0 && b.writes.bytes+coming > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
+	return b.Limiting() && b.writes.bytes+coming > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
 }
 
 // Busy reports whether writes are waiting for their turn.
@@ -235,6 +240,9 @@ func (b *Budget) Busy() bool {
 	defer b.mu.Unlock()
 	return len(b.writes.waiting) > 0
 }
+
+// Limiting reports whether the resource has lately been what holds the work back, by the window or by the rate.
+func (b *Budget) Limiting() bool { return b.queuedAt.within(limitMemory) }
 
 // Holding reports whether the rate has held work back lately.
 func (b *Budget) Holding() bool {
@@ -250,6 +258,13 @@ func (b *Budget) Limit() float64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.limit()
+}
+
+// Rate returns the bytes a second that work has lately put through the resource.
+func (b *Budget) Rate() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rate
 }
 
 // Window returns how many bytes of bulk writes may be at the disk at once.

@@ -69,6 +69,8 @@ func (b *Budget) clientsPart(n int64, rate float64) int64 {
 // endLinkStep adds what clients did to the step that is ending.
 func (b *Budget) endLinkStep() {
 	total := b.clientBytes.Load()
-	b.step.ClientBytes, b.step.Delay, b.countedClients = total-b.countedClients, b.delays.take(), total
+	b.step.ClientBytes, b.countedClients = total-b.countedClients, total
+	// A message that has arrived waits for the processor as background work does, which says nothing about the link.
+	b.step.Delay = max(b.delays.take()-b.waits.recent(), 0)
 	b.step.Bytes += b.step.ClientBytes
 }

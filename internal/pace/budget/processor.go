@@ -19,8 +19,29 @@ const (
 // it returns once everything else that is ready to run has had its turn. Wait includes it.
 func (b *Budget) Compute(ctx context.Context, n int64) {
 	if b.HasClients() && classOf(ctx) != Urgent {
-		processor.pay(n)
+		b.waits.note(processor.pay(n))
 	}
+}
+
+// waits has the longest time for which work has lately waited for a processor. What the network brings may wait as long.
+type waits struct {
+	longest atomic.Int64
+	at      moment
+}
+
+func (w *waits) note(wait time.Duration) {
+	if wait > 0 && wait >= w.recent() {
+		w.longest.Store(int64(wait))
+		w.at.set()
+	}
+}
+
+func (w *waits) recent() time.Duration {
+	const memory = 300 * time.Millisecond
+	if !w.at.within(memory) {
+		return 0
+	}
+	return time.Duration(w.longest.Load())
 }
 
 // processor is the queue of the process's background work. There is one, as there is one Go scheduler.
@@ -42,21 +63,25 @@ type turns struct {
 	freeUntil time.Time // nothing waits before then, which gives background work its least share
 }
 
-func (t *turns) pay(n int64) {
+// pay returns how long the poller took, if it was asked.
+func (t *turns) pay(n int64) time.Duration {
 	if t.paid.Add(n)%Slice < n {
-		t.take(t.awaitPoller)
+		return t.take(t.awaitPoller)
 	}
+	return 0
 }
 
 // take calls await, unless background work has free time left. Each wait earns it some.
-func (t *turns) take(await func() error) {
+func (t *turns) take(await func() error) (waited time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Free time that is too short for one slice would still let the whole queue through, since passing takes none.
 	if began := time.Now(); t.freeUntil.Sub(began) < sliceTime {
 		_ = await() // with no descriptors to spare, the work just goes on
-		t.freeUntil = time.Now().Add(time.Since(began) / (leastShare - 1))
+		waited = time.Since(began)
+		t.freeUntil = time.Now().Add(waited / (leastShare - 1))
 	}
+	return waited
 }
 
 func (t *turns) awaitPoller() (err error) {

@@ -53,7 +53,9 @@ func (b *Budget) await(ctx context.Context, q *queue, n int64) {
 	w := waiter{ctx, n, make(chan struct{})}
 	b.mu.Lock()
 	q.push(w)
-	b.admit()
+	if b.admit(); len(b.writes.waiting) > 0 {
+		b.queuedAt.set()
+	}
 	b.mu.Unlock()
 	<-w.admitted
 }

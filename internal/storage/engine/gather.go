@@ -144,7 +144,7 @@ func (p *Pack) dropSlot(part *packPart, s *slot) {
 	}
 }
 
-// writeSlot hands the disk a full slot. Like writeBack, it waits for its turn in the budget, but not for the disk.
+// writeSlot hands the disk a full slot. The slot waits for its turn in the budget, and its writer only if memory is running short.
 func (p *Pack) writeSlot(part *packPart, s *slot) {
 	writer, size := part.file.writer, s.end-s.start
 	arrived := func() {
@@ -165,8 +165,8 @@ func (p *Pack) writeSlot(part *packPart, s *slot) {
 	left.Store(int64(len(padded)))
 	for from := int64(0); from < size; from += part.chunks.size {
 		chunk := padded[from:min(from+part.chunks.size, int64(len(padded)))]
-		end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
 		p.flushing.Go(func() {
+			end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
 			_, err := writer.writeDirect(chunk, s.start+from)
 			if end(); err != nil { // the file system may want another alignment
 				_, err = writer.WriteAt(chunk, s.start+from)
@@ -178,6 +178,9 @@ func (p *Pack) writeSlot(part *packPart, s *slot) {
 				arrived()
 			}
 		})
+	}
+	if p.engine.packs.gathered.Load() > mostGathered()*3/4 {
+		<-s.leaving
 	}
 }
 
