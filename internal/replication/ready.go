@@ -79,7 +79,7 @@ func (r *replica) flush() bool {
 	r.unsynced = position{}
 	r.publish()
 	r.g.noteProgress(r.log.hard.commit, r.log.applied)
-	unreachable = append(unreachable, r.sendAll(ready.Messages)...)
+	unreachable = append(unreachable, r.sendAll(ready.Messages, ready.CommittedEntries...)...)
 	clear(ready.Messages) // frees their entries
 	if r.leadership == nil && len(ready.CommittedEntries) > 0 {
 		r.reviewTail() // the log may have grown, and applying may never return
