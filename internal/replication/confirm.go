@@ -131,7 +131,7 @@ func (g *Group) refuseLocked(batch *read) {
 
 // repeatLocked has a round ask again if it is still open after its pause.
 func (g *Group) repeatLocked(c *confirmation) {
-	c.stopTimer = g.host.env.after(g.host.span(c.pause), func() {
+	c.stopTimer = g.host.env.after(g.host.span(c.pause)+g.host.usualLateness(), func() {
 		g.mu.Lock()
 		open := slices.Contains(g.confirming.rounds, c)
 		if open {

@@ -38,6 +38,7 @@ type contact struct {
 	answeredAt       int64
 	reply            *wire.NoteReply // the latest; nil before the first
 	stored           uint64          // the newest stamp of this run that it has stored
+	timing           timing          // of the calls that it has answered
 	checked          uint64          // how many checks had been asked for when the last call that it accepted began
 }
 
@@ -252,6 +253,7 @@ func (s *stamps) callLocked() {
 		}
 		call, checks, address, home := c.calls+1, s.checks.asked, c.address, c.home
 		c.calls, c.calledAt, c.callChecks = call, now, checks
+		began := h.env.now()
 		h.env.note(address, request, func(reply *wire.NoteReply, err error) {
 			if h.HearOfRun(reply.GetSupersededBy()) {
 				err = ErrSuperseded
@@ -260,7 +262,9 @@ func (s *stamps) callLocked() {
 				if call <= c.ended {
 					return
 				}
-				c.ended = call
+				if c.ended = call; err == nil && c.answering { // or else it may have had to connect
+					s.timeCallLocked(c, h.env.now().Sub(began))
+				}
 				// A quorum counts a witness as the run of its last full reply.
 				c.stalled = err == nil && reply.Stalled && reply.Run == c.reply.GetRun()
 				if reply.GetStalled() {

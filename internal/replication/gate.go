@@ -196,9 +196,9 @@ func (r *replica) certify(g *gate, promised uint64) {
 					continue
 				}
 				if r.inTurns && len(r.requests.logged) == 0 && !r.g.requested.Load() {
-					return r.host.span(unhurriedMemberWait)
+					return max(r.host.span(unhurriedMemberWait), r.host.memberWait())
 				}
-				return r.host.span(lastMemberWait)
+				return r.host.memberWait()
 			}
 		}
 		return 0

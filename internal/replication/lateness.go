@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +13,9 @@ import (
 //
 //   - A host is slow if waiting for it takes longer than asking the witnesses. Requests then wait for whichever is first.
 //   - A member is behind if it could not soon help to commit. It is named in Status.Lagging, and is not promoted or handed over to.
+//
+// Where every machine is busy, every member is often late, and so are the witnesses. Turning to them would then multiply each
+// request's messages and syncs. So a member may also be as late as the witnesses' own answers often are.
 
 // In beats.
 const (
@@ -20,6 +25,8 @@ const (
 	slowFor  = 10
 	// leastWitnessing is what asking the witnesses is taken to cost at least.
 	leastWitnessing = 0.002
+	// mostUsualLateness bounds usualLateness.
+	mostUsualLateness = 0.8
 
 	// A member is behind from when it is late by behindAfter, until it is late by under closeAgain.
 	behindAfter = 4
@@ -53,7 +60,7 @@ func (r *replica) timeMembers(reached uint64) {
 		}
 		if l.index != 0 && has >= l.index {
 			l.index, l.behind = 0, l.behind && late >= h.span(closeAgain)
-			l.debt = min(max(l.debt+late-h.costOfWitnesses(), 0), h.span(slowDebt))
+			l.debt = min(max(l.debt+late-h.costOfWitnesses()-h.usualLateness(), 0), h.span(slowDebt))
 			if l.debt == h.span(slowDebt) && isVoter(s) {
 				r.peers[r.nodes[s.Id]].slowUntil.Store(h.beats.Load() + slowFor)
 			}
@@ -78,6 +85,35 @@ func (r *replica) noteRejection(id uint64, m *raftpb.Message) {
 func (h *Host) costOfWitnesses() time.Duration {
 	return min(max(time.Duration(h.stamps.took.Load()), h.span(leastWitnessing)), h.span(lastMemberWait))
 }
+
+// timing holds sliding means of a round trip, and of how far each is from that mean.
+type timing struct{ mean, jitter time.Duration }
+
+func (t *timing) add(took time.Duration) {
+	t.mean = cmp.Or(t.mean, took)
+	t.jitter += ((took - t.mean).Abs() - t.jitter) / 8
+	t.mean += (took - t.mean) / 8
+}
+
+// timeCallLocked notes how long a contact took to answer. The host's jitter is that of its steadiest quorum, so a few slow witnesses do not count.
+func (s *stamps) timeCallLocked(c *contact, took time.Duration) {
+	c.timing.add(min(took, s.host.span(1)))
+	jitters := make([]time.Duration, 0, witnessCount+1)
+	for _, w := range s.witnesses {
+		jitters = append(jitters, s.contacts[w.Name].timing.jitter)
+	}
+	if slices.Sort(jitters); len(jitters) >= witnessQuorum {
+		s.jitter.Store(int64(jitters[witnessQuorum-1]))
+	}
+}
+
+// usualLateness returns by how much a sound member may trail the others. It is next to nothing unless the machines are busy.
+func (h *Host) usualLateness() time.Duration {
+	return min(4*time.Duration(h.stamps.jitter.Load()), h.span(mostUsualLateness))
+}
+
+// memberWait returns how long a request waits for the last member before it turns to the witnesses.
+func (h *Host) memberWait() time.Duration { return h.span(lastMemberWait) + h.usualLateness() }
 
 // slow reports whether requests should not wait for the peer.
 func (p *peer) slow() bool { return p.host.beats.Load() < p.slowUntil.Load() }

@@ -33,6 +33,8 @@ type stamps struct {
 	proven atomic.Bool
 	// took is a sliding mean of how long replicas have waited for a stamp to be witnessed, as a time.Duration.
 	took atomic.Int64
+	// jitter is that of its calls to the witnesses, as a time.Duration: see lateness.go.
+	jitter atomic.Int64
 
 	mu sync.Mutex
 	// The record as it will next be written. Its slices are replaced, never changed.
