@@ -67,7 +67,7 @@ func useOfLookups(results []*api.Lookup) meter.Use {
 // loadEdge returns a key at which a busy shard could be split, or nil. It starts a search if one is due.
 func (n *node) loadEdge(load *pb.ShardLoad, edges meter.Edges) []byte {
 	r := n.holderOf(load.Shard)
-	if r == nil || len(edges) == 0 || load.Rates.Load < leastLoadToSplit {
+	if r == nil || len(edges) == 0 || load.Rates.Load < leastLoadToSplit || r.sizes.tooSmallToSplit() {
 		return nil
 	}
 	if last := r.edge.Load(); last != nil && bytes.Equal(last.end, load.End) && time.Since(last.ended) < edgeAge {

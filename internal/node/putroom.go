@@ -37,6 +37,13 @@ var (
 type putRoom struct {
 	mu    sync.Mutex
 	bytes int64
+	// flushing is the part of bytes that only waits for a flush, oldest first. Whoever looks next gives it back, which spares each put a timer.
+	flushing []flushingBytes
+}
+
+type flushingBytes struct {
+	bytes int64
+	until time.Time
 }
 
 // take counts more bytes, if each volume stays below limit with all of them. A volume that is not full takes
@@ -44,6 +51,7 @@ type putRoom struct {
 func (p *putRoom) take(bytes int64, limit space.Limit, volumes ...space.Usage) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.giveFlushedLocked()
 	for _, v := range volumes {
 		room := v.Room(limit)
 		if limit == space.All || p.bytes == 0 && !v.Above(space.Writes) {
@@ -75,6 +83,7 @@ func (p *putRoom) admit(bytes int64, volumes ...space.Usage) (int64, error) {
 func (p *putRoom) held() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.giveFlushedLocked()
 	return p.bytes
 }
 
@@ -84,7 +93,18 @@ func (p *putRoom) give(bytes int64) {
 	p.bytes -= bytes
 }
 
-func (p *putRoom) giveOnceFlushed(bytes int64) { time.AfterFunc(flushTime, func() { p.give(bytes) }) }
+func (p *putRoom) giveOnceFlushed(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.giveFlushedLocked()
+	p.flushing = append(p.flushing, flushingBytes{bytes, time.Now().Add(flushTime)})
+}
+
+func (p *putRoom) giveFlushedLocked() {
+	for now := time.Now(); len(p.flushing) > 0 && !now.Before(p.flushing[0].until); p.flushing = p.flushing[1:] {
+		p.bytes -= p.flushing[0].bytes
+	}
+}
 
 // holdRoom sets room aside for the puts among a client's writes. The caller calls release once they have ended.
 func (n *node) holdRoom(writes []keys.Write) (release func(), _ error) {

@@ -17,6 +17,8 @@ const (
 	// A shard that is written to is measured after this long, or, until the writes
 	// reach a quarter of its size, after a second for each 4 MiB that it holds.
 	measureDelay = 2 * time.Second
+	// Each measurement in a row that finds a shard within 1/steadyPart of its last size doubles the delay, up to mostDoublings times.
+	steadyPart, mostDoublings = 16, 4
 	// After a measurement that nothing waits for, the node rests this many times as long.
 	measureRest = 4
 	// No split may leave a half below this size.
@@ -53,6 +55,7 @@ type sizes struct {
 	written       int64     // bytes written since the last measurement began
 	since         time.Time // when the first of them was
 	quarter       int64     // the value of written that brings the measurement forward
+	steady        int       // how many measurements in a row have found little change
 	freed         int64     // bytes that purged has noted since they last counted as a drop
 	running       map[chan struct{}]bool
 }
@@ -94,6 +97,13 @@ func (s *sizes) shrunk(state *shard.State) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.drops != s.measuredDrops || s.restarted && state.HasTombstones()
+}
+
+// tooSmallToSplit reports whether the last measurement, with all that has been written since, is too little for two halves.
+func (s *sizes) tooSmallToSplit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.known != nil && min(s.known.Stored, s.known.Logical)+s.written < 2*leastHalf
 }
 
 // reshape voids the sizes. It is called before the new state is published.
@@ -140,15 +150,26 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retr
 	case s.restarted:
 		n.measure(r, record, n.scales.routine)
 	case s.written > 0:
-		delay := measureDelay
-		if s.written < s.quarter {
-			delay = max(delay, time.Duration(logical>>22)*time.Second)
-		}
-		if retry = delay - time.Since(s.since); retry <= 0 {
+		if retry = s.delayLocked(logical) - time.Since(s.since); retry <= 0 {
 			n.measure(r, record, n.scales.routine)
 		}
 	}
 	return s.known, s.reshaped, retry
+}
+
+// delayLocked returns how long after its first unmeasured write a shard of that size is measured.
+func (s *sizes) delayLocked(logical int64) time.Duration {
+	if s.written >= s.quarter {
+		return measureDelay
+	}
+	return max(measureDelay<<min(s.steady, mostDoublings), time.Duration(logical>>22)*time.Second)
+}
+
+// compareLocked counts a new measurement as steady or not.
+func (s *sizes) compareLocked(next *pb.Sizes) {
+	if s.steady++; s.known == nil || max(next.Logical-s.known.Logical, s.known.Logical-next.Logical) > s.known.Logical/steadyPart {
+		s.steady = 0
+	}
 }
 
 // measure starts a measurement on the given scale, unless one is under way there.
@@ -222,6 +243,7 @@ func (r *replica) measure(record *pb.Shard) error {
 	defer s.mu.Unlock()
 	if s.version == version {
 		s.version++
+		s.compareLocked(known)
 		s.known, s.reshaped, s.restarted, s.measuredDrops = known, s.drops != drops, false, drops
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
