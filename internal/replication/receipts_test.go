@@ -102,10 +102,9 @@ func TestAQuorumRepeatsACampaignThatOneMemberHasYetToRead(t *testing.T) {
 		members, lost := w.leaderFirst(r), map[string]bool{}
 		slow := members[0]
 		w.lag = func(c *simConnection, frame *wire.Frame) time.Duration {
-			e := new(wire.Envelope)
 			if c.to.simNode == slow {
 				frame.Data, frame.Sent = nil, 0
-			} else if protodelim.UnmarshalFrom(bytes.NewReader(frame.Data), e) == nil && isPreVote(e) && !lost[c.from.name] {
+			} else if slices.ContainsFunc(envelopesOf(frame), isPreVote) && !lost[c.from.name] {
 				frame.Data, lost[c.from.name] = nil, true // as if it had been ignored
 			}
 			return 0
