@@ -149,7 +149,9 @@ func (e *election) level(cell []int32) {
 	for again := true; again; {
 		again = false
 		for _, node := range cell {
-			for e.handOver(node, e.leads[node]-2, make([]bool, len(e.leads))) {
+			// A search in vain goes through every team.
+			hasFewer := func(other int32) bool { return e.leads[other] <= e.leads[node]-2 }
+			for slices.ContainsFunc(cell, hasFewer) && e.handOver(node, e.leads[node]-2, make([]bool, len(e.leads))) {
 				again = true
 			}
 		}
