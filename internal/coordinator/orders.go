@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,7 @@ type session struct {
 	connectivity *pb.Connectivity // as the node last reported it
 	cluster      uint64           // likewise
 
-	shards map[uint64]struct{}     // that have changed their members since the last orders
-	edits  map[uint64]*pb.Shard    // the latest records of those that have changed otherwise
+	shards shardChanges            // since the last orders
 	lost   map[uint64]struct{}     // the shards that list a replica on an earlier disk of its name
 	peers  map[string]bool         // those it needs, and whether it has their present record
 	stale  bool                    // some peer's record has changed
@@ -52,23 +50,50 @@ type session struct {
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
 	s := &session{
 		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(), hello: h, began: v.Now,
-		shards: map[uint64]struct{}{}, edits: map[uint64]*pb.Shard{}, lost: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
+		lost: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
-	maps.Copy(s.shards, v.Holding(h.Name).Shards)
+	held := v.Holding(h.Name).Shards
+	s.shards = make(shardChanges, 0, len(held))
+	for id := range held {
+		s.shards = append(s.shards, shardChange{id: id})
+	}
 	return s
 }
 
-func (s *session) changed(shard uint64) {
-	s.shards[shard] = struct{}{}
-	s.wake.Send()
+// A shardChange has a shard's new record if that has the same members as before. Collecting it then takes no look at the catalog.
+type shardChange struct {
+	id     uint64
+	record *pb.Shard
 }
 
-// edited is changed for a record that has the same members as before. Collecting it then takes no look at the catalog.
-func (s *session) edited(shard *pb.Shard) {
-	if shard.ReplicaOn(s.node, s.disk) != nil {
-		s.edits[shard.Id] = shard
-		s.wake.Send()
+// shardChanges is a list and not a set, since changes for a thousand nodes come mixed, and each would find its set gone from the cache.
+type shardChanges []shardChange
+
+// merged returns one change for each shard, by id. It reuses c.
+func (c shardChanges) merged() shardChanges {
+	slices.SortStableFunc(c, func(a, b shardChange) int { return cmp.Compare(a.id, b.id) })
+	merged := c[:0]
+	for _, change := range c {
+		if last := len(merged) - 1; last < 0 || merged[last].id != change.id {
+			merged = append(merged, change)
+		} else if merged[last].record != nil {
+			merged[last] = change
+		}
 	}
+	clear(c[len(merged):])
+	return merged
+}
+
+// changed notes a change to a shard of which the node is or was a member.
+func (s *session) changed(change shardChange) {
+	const mergedFrom = 1024
+	if len(s.shards) == 0 {
+		s.wake.Send()
+	} else if len(s.shards) == cap(s.shards) && len(s.shards) >= mergedFrom { // its node takes no orders, perhaps for long
+		merged := s.shards.merged()
+		s.shards = slices.Grow(merged, len(merged))
+	}
+	s.shards = append(s.shards, change)
 }
 
 func (s *session) peerChanged(name string) {
@@ -101,9 +126,13 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 			})
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
-		shard := v.Shard(id)
-		delete(s.edits, id)
+	orders.Shards = make([]*pb.Shard, 0, len(s.shards))
+	for _, change := range s.shards.merged() {
+		if change.record != nil {
+			orders.Shards = append(orders.Shards, change.record)
+			continue
+		}
+		id, shard := change.id, v.Shard(change.id)
 		if delete(s.lost, id); slices.ContainsFunc(shard.Members(), func(r *pb.Replica) bool { return r.Node == s.node && r.Disk != s.disk }) {
 			s.lost[id] = struct{}{}
 		}
@@ -122,13 +151,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 			tell(name)
 		}
 	}
-	if len(s.shards) > 0 {
-		s.shards = map[uint64]struct{}{}
-	}
-	if len(s.edits) > 0 {
-		orders.Shards, s.edits = slices.AppendSeq(orders.Shards, maps.Values(s.edits)), map[uint64]*pb.Shard{}
-	}
-	s.stale, s.probes = false, nil
+	s.shards, s.stale, s.probes = nil, false, nil
 	s.collectJobs(v, jobs, orders)
 	return orders
 }
@@ -156,10 +179,9 @@ func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Or
 	}
 }
 
-// divide spreads a batch of orders over messages of bounded size, with the shards by id. Peers go in the
+// divide spreads a batch of orders over messages of bounded size. Peers go in the
 // first, and all else but shards in the last.
 func divide(orders *pb.Orders) (parts []*pb.Orders) {
-	slices.SortFunc(orders.Shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
 	for size, i := 0, 0; i < len(orders.Shards); i++ {
 		if size += proto.Size(orders.Shards[i]); size > messageBytes {
 			parts = append(parts, &pb.Orders{Cluster: orders.Cluster, Peers: orders.Peers, Shards: orders.Shards[:i+1]})

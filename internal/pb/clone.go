@@ -60,6 +60,18 @@ func (c *Content) clone() *Content {
 	}
 }
 
+// Clone is proto.CloneOf at a fraction of the cost.
+func (t *TableRecord) Clone() *TableRecord {
+	return &TableRecord{
+		Id: t.Id, Name: t.Name, State: t.State, Job: t.Job, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, StoredBytes: t.StoredBytes,
+		FirstFile: t.FirstFile, Files: t.Files, Version: t.Version, MinRevision: t.MinRevision, Reason: t.Reason, NewName: t.NewName,
+		Fences: t.Fences, OpenedMs: t.OpenedMs, RestoredName: t.RestoredName, Deferred: t.Deferred, FirstId: t.FirstId, Unreported: t.Unreported,
+		JobCancelled: t.JobCancelled, Staged: t.Staged, KeepOldAs: t.KeepOldAs, Unfenced: t.Unfenced, VerifyOnly: t.VerifyOnly, Standby: t.Standby,
+		SourceId: t.SourceId, LoadedPoint: t.LoadedPoint, Doubt: t.Doubt, SlicedAs: t.SlicedAs, Rewinding: t.Rewinding, ShownId: t.ShownId,
+		Swap: clone(t.Swap), ReadBack: t.ReadBack.clone(), unknownFields: slices.Clone(t.unknownFields),
+	}
+}
+
 func (t *Totals) clone() *Totals {
 	if t == nil {
 		return nil

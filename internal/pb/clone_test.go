@@ -53,14 +53,19 @@ func setAll(m protoreflect.Message, count *uint64, truth func() bool) {
 	}
 }
 
-// If this fails after a change to a .proto file, add the new field to Shard.Clone.
+// If this fails after a change to a .proto file, add the new field to Shard.Clone or TableRecord.Clone.
 func TestACloneHasEveryFieldAndSharesNoMessage(t *testing.T) {
-	for period := range uint64(6) { // so that no two flags are always alike
+	checkClone(t, &Shard{}, (*Shard).Clone)
+	checkClone(t, &TableRecord{}, (*TableRecord).Clone)
+}
+
+func checkClone[M proto.Message](t *testing.T, blank M, clone func(M) M) {
+	for period := range uint64(8) { // so that no two flags are always alike
 		var count uint64
 		truth := func() bool { return count%(period+1) == 0 }
-		s := &Shard{}
+		s := proto.CloneOf(blank)
 		setAll(s.ProtoReflect(), &count, truth)
-		want, c := proto.CloneOf(s), s.Clone()
+		want, c := proto.CloneOf(s), clone(s)
 		if !proto.Equal(c, want) {
 			t.Fatalf("the clone is %v, want %v", c, want)
 		}

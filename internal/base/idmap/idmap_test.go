@@ -9,7 +9,7 @@ import (
 func TestAMapAgreesWithAHashMapAndFreesItsPages(t *testing.T) {
 	var m Map[int]
 	model, random := map[uint64]*int{}, rand.New(rand.NewPCG(1, 2))
-	anyID := func() uint64 { return random.Uint64N(3)<<40 + random.Uint64N(3*pageIDs) }
+	anyID := func() uint64 { return random.Uint64N(3)<<40 + bookIDs - pageIDs + random.Uint64N(3*pageIDs) }
 	for i := range 20_000 {
 		if id := anyID(); random.IntN(2) == 0 {
 			model[id] = &i
@@ -25,7 +25,7 @@ func TestAMapAgreesWithAHashMapAndFreesItsPages(t *testing.T) {
 	for id := range maps.Keys(model) {
 		m.Set(id, nil)
 	}
-	if len(m.pages) > 0 {
-		t.Errorf("an empty map keeps %d pages", len(m.pages))
+	if len(m.books) > 0 {
+		t.Errorf("an empty map keeps %d books", len(m.books))
 	}
 }

@@ -195,7 +195,7 @@ func (c *Catalog) list(s *pb.Shard, sign int) {
 
 // hold does the same for the sums in the holdings, which list has made.
 func (c *Catalog) hold(s *pb.Shard, sign int) {
-	for _, r := range s.Replicas {
+	for _, r := range s.GetReplicas() {
 		h := c.holdings[r.Node]
 		h.Replicas += sign
 		h.Bytes += int64(sign) * s.StoredBytes

@@ -125,9 +125,14 @@ func (c *Catalog) deleteShard(id uint64) {
 }
 
 func (c *Catalog) shardChanged(before, after *pb.Shard) {
-	if !before.SameMembers(after) {
+	sameMembers := before.SameMembers(after)
+	if !sameMembers {
 		c.list(before, -1)
 		c.list(after, 1)
+	}
+	if !sameMembers || before.Leader != after.Leader || before.StoredBytes != after.StoredBytes {
+		c.hold(before, -1)
+		c.hold(after, 1)
 	}
 	if before != nil {
 		c.index(before, -1)
@@ -146,7 +151,6 @@ func (c *Catalog) shardChanged(before, after *pb.Shard) {
 }
 
 func (c *Catalog) index(s *pb.Shard, sign int) {
-	c.hold(s, sign)
 	if s.Unconfirmed != nil {
 		c.unconfirmed += sign
 	}

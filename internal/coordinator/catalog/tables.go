@@ -110,7 +110,7 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 
 // editTable stores a changed copy of t. The change must leave its names alone.
 func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
-	t = proto.CloneOf(t)
+	t = t.Clone()
 	change(t)
 	c.putTable(t)
 	c.tableChanged(t)

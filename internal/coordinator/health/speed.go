@@ -214,23 +214,35 @@ func (v *View) countPartners(s *pb.Shard, sign int) {
 	}
 	for i, n := range nodes {
 		for j, o := range nodes {
-			if i == j {
-				continue
-			}
-			if n.partners[o] += sign; sign < 0 && n.partners[o] == 0 {
-				delete(n.partners, o)
+			if i != j {
+				n.countPartner(o, int32(sign))
 			}
 		}
 	}
 }
 
+func (n *Status) countPartner(o *Status, sign int32) {
+	if lacking := o.number + 1 - len(n.shares); lacking > 0 {
+		n.shares = append(n.shares, make([]int32, lacking)...)
+	}
+	if n.shares[o.number] == 0 {
+		n.partners = append(n.partners, o)
+	}
+	if n.shares[o.number] += sign; n.shares[o.number] == 0 {
+		n.partners = slices.DeleteFunc(n.partners, func(p *Status) bool { return p == o })
+	}
+}
+
 // Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
-func (v *View) Partners(a, b string) bool { return v.Status(a).partners[v.Status(b)] > 0 }
+func (v *View) Partners(a, b string) bool {
+	n, o := v.Status(a), v.Status(b)
+	return o != nil && o.number < len(n.shares) && n.shares[o.number] > 0
+}
 
 // Partners yields the nodes that share a shard with this one.
 func (n *Status) Partners() iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for o := range n.partners {
+		for _, o := range n.partners {
 			if !yield(o.name) {
 				return
 			}
