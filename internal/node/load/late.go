@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -17,9 +18,11 @@ const (
 	// snapshotsAhead is how many of a job's late replicas may wait for snapshots at once. The store may have recovered
 	// by the time that the others are due.
 	snapshotsAhead = 16
-	// Only snapshotsBeside of them do so beside a first pass that gets on, since they take from its link.
+	// Only snapshotsBeside of them do so beside a first pass that gets on, since they take from its link, or until the
+	// trouble has lasted for giveUpAllAfter. Giving up is never undone, and most trouble is over sooner.
 	snapshotsBeside = 2
-	// giveUpAfter is how long a late replica waits while its job stands still on this node, or for a file that the store has failed.
+	giveUpAllAfter  = 15 * time.Second
+	// giveUpAfter is how long a late replica waits while the backup gives its job nothing on this node, or for a file that the store keeps failing.
 	giveUpAfter = 5 * time.Second
 	// flawRest is how long one that has no other source waits before it reads a damaged file again.
 	flawRest = 20 * time.Second
@@ -128,11 +131,14 @@ func (l *Loader) unlistLate(r *replica) {
 
 // reviewLate gives up those of each job's next late replicas that the backup does not supply.
 func (l *Loader) reviewLate(now time.Time) {
+	for _, j := range l.jobs {
+		if len(j.queue) == 0 || len(l.late[j.id]) == 0 {
+			j.supply = supply{} // time without work is no trouble
+		}
+	}
 	for _, late := range l.late {
 		j := late[0].job
-		if bytes := j.storeBytes.Load() + j.peerBytes.Load(); bytes != j.moved.bytes || l.behind.shards > 0 {
-			j.moved.at, j.moved.bytes = now, bytes
-		}
+		l.noteSupply(j, now)
 		for place, r := range j.nextLate(late, now) {
 			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || now.Sub(r.flawed) < flawRest || !r.unsupplied(place, now) {
 				continue
@@ -148,6 +154,44 @@ func (l *Loader) reviewLate(now time.Time) {
 	}
 }
 
+// supply is how the backup has lately served a job that has late replicas on this node.
+type supply struct {
+	bytes int64 // received so far
+	// moved is when the job last got on, or was held up only by this node. Since short, it has not got on, has been cut off
+	// from the store, or has spared it.
+	moved, short time.Time
+}
+
+func (l *Loader) noteSupply(j *job, now time.Time) {
+	s, bytes := &j.supply, j.storeBytes.Load()+j.peerBytes.Load()
+	// Downloads that the store has not failed wait for the disk, the processor, a rate limit or their turn.
+	heldHere := l.behind.shards > 0 || len(j.fetching) > 0 && j.failures.all.count == 0 && j.cutOff(now) == nil
+	if bytes != s.bytes || heldHere || s.moved.IsZero() {
+		s.moved, s.bytes = now, bytes
+	}
+	switch {
+	case now.Sub(s.moved) > troubleAfter:
+		s.short = cmp.Or(s.short, s.moved)
+	case j.cutOff(now) != nil || j.sparesStore():
+		s.short = cmp.Or(s.short, now)
+	default:
+		s.short = time.Time{}
+	}
+}
+
+// failed reports whether the backup has supplied a job so badly, and for so long, that the late replica at a place should give up.
+func (j *job) failed(place int, now time.Time) bool {
+	if j.supply.short.IsZero() {
+		return false
+	}
+	lasted := now.Sub(j.supply.short)
+	if place < snapshotsBeside {
+		return lasted > giveUpAfter || j.sparesStore()
+	}
+	getsOn := j.cutOff(now) == nil && now.Sub(j.supply.moved) <= giveUpAfter
+	return lasted > giveUpAllAfter && (!getsOn || j.ending())
+}
+
 // A window is the front of a job's late replicas: those that may ask for snapshots.
 type window struct {
 	extra  int       // places beyond snapshotsAhead
@@ -161,7 +205,7 @@ func (j *job) nextLate(late []*replica, now time.Time) []*replica {
 	w := &j.window
 	next := late[:min(len(late), snapshotsAhead+w.extra)]
 	hopeful := func(r *replica) bool { return !r.givenUp }
-	loads := j.sparesStore() && now.Sub(j.moved.at) <= giveUpAfter // it gave replicas up only to end sooner
+	loads := j.sparesStore() && now.Sub(j.supply.moved) <= giveUpAfter // it gave replicas up only to end sooner
 	if filled := j.fillBytes.Load(); filled != w.filled || loads || len(next) == len(late) || slices.ContainsFunc(next, hopeful) {
 		w.filled, w.moved = filled, now
 	} else if now.Sub(w.moved) > giveUpAfter {
@@ -178,12 +222,12 @@ func (r *replica) unsupplied(place int, now time.Time) bool {
 	}
 	if r.download != nil {
 		for _, stuck := range r.download.stuck {
-			if now.Sub(stuck.since) > giveUpAfter {
+			if stuck.latest.Sub(stuck.since) > giveUpAfter { // one failure, and then a long wait for its turn, shows nothing
 				return true
 			}
 		}
 	}
-	return j.order.Cancelled || j.sparesStore() && (place < snapshotsBeside || j.ending()) || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+	return j.order.Cancelled || r.damage != nil || r.failures.lasts(now) || j.failed(place, now)
 }
 
 // lateTrouble names the damage that keeps one of a job's shards from having any data, or is empty.

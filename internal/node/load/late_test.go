@@ -65,9 +65,8 @@ func TestTheSecondPassWaitsUntilTheFirstIsStored(t *testing.T) {
 func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
 	j := &job{order: &pb.JobOrder{}}
 	j.sharing.follow(pb.Sharing_SHARING_TRIAL)
-	j.moved.at = time.Now()
 	r := &replica{id: 1, job: j, shard: &pb.Shard{State: pb.Shard_SEALED, Replicas: []*pb.Replica{{Id: 1, Late: true}}}}
-	if new(Loader).choosePasses(j); j.onePass || r.unsupplied(0, j.moved.at) {
+	if new(Loader).choosePasses(j); j.onePass || j.sparesStore() || r.unsupplied(0, time.Now()) {
 		t.Error("a trial was taken for a store that is the limit")
 	}
 }

@@ -20,8 +20,8 @@ const (
 
 // stuckFile describes a file that has made no progress since a request for it failed.
 type stuckFile struct {
-	since time.Time
-	last  piece
+	since, latest time.Time // of its first and last failures
+	last          piece
 }
 
 // noteStuck records that a request for p has failed.
@@ -29,7 +29,7 @@ func (d *download) noteStuck(p piece, now time.Time) {
 	if d.stuck == nil {
 		d.stuck = map[*file]stuckFile{}
 	}
-	d.stuck[p.file] = stuckFile{cmp.Or(d.stuck[p.file].since, now), p}
+	d.stuck[p.file] = stuckFile{cmp.Or(d.stuck[p.file].since, now), now, p}
 }
 
 // noteProgress records that the store has sent a useful part of f. After several wrong hashes, only a right one is progress.
