@@ -8,7 +8,7 @@
 //  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go),
 //     or the fingerprint that another replica took while it did so (fingerprint.go)
 //  3. attach the pack to the engine, and apply a recovery point's changes on top (changes.go)
-//  4. read back, on the planned leader, and compare with the backup's totals (verify.go)
+//  4. read back, on the replica that has claimed the shard (checker.go), and compare with the backup's totals (verify.go)
 //  5. write a durable record (record.go), then report
 //
 // One scheduler (schedule.go, tick.go) sends every job's requests within one budget, which the

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
 // download is the fetching of one content into one pack.
@@ -20,19 +22,17 @@ type download struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	pack    *pack
-	files   []file // one for each entry
+	link    *budget.Budget // paces its hashing
+	files   []file         // one for each entry
 	// unread says that this node is not expected to read the pack back. Watches counts those of the download by peers, and
 	// of peers by it: while there is one, it may be asked for its files.
-	unread    bool
+	unread    atomic.Bool
 	watches   atomic.Int32
 	lastClass atomic.Int32 // a budget.Class
 	// foreign says that some file is not plain, so that the files are converted if there is room.
 	foreign bool
 
-	// A download may make fingerprints. It was given another replica's, or lacks them and may have asked, or does without.
-	made, given              fingerprints
-	lacksFingerprints, asked bool
-	putOffUntil              int64 // the job has been served so much
+	proofs
 
 	// The store is asked for files in order, from the last if backward is set. None of the first cursor of them
 	// is left for the store.
@@ -105,18 +105,18 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	defer cancel()
 	d.replica, d.job, d.ctx, d.cancel = r, o.job, transfers, cancel
 	watching, stopWatching := context.WithCancel(l.ctx)
-	d.watching = watching
+	d.watching, d.link = watching, &l.Link.In
 	if r.download != nil && !d.inherit(r.download) {
 		l.discard(r)
 	}
 	l.locked(func() {
 		r.download = d
-		d.unread = r.active() && !r.readsBack() && !r.leads()
 		if d.left == 0 {
 			close(d.ended)
 			return
 		}
 		d.planFingerprints(o)
+		d.noteRole()
 		if o.job.began.IsZero() {
 			o.job.began = time.Now()
 		}
@@ -306,12 +306,8 @@ func (d *download) sum(f *file, h *fileHash, hashed int64) ([]byte, error) {
 	if h == nil {
 		h = &fileHash{sha: sha256.New()}
 	}
-	if hashed < f.Size {
-		buffer := buffers.Get().(*[bufferSize]byte)
-		defer buffers.Put(buffer)
-		if _, err := io.CopyBuffer(h, io.NewSectionReader(d.pack.file, f.offset+hashed, f.Size-hashed), buffer[:]); err != nil {
-			return nil, fmt.Errorf("read the local copy of %s: %w", f.Name, err)
-		}
+	if err := d.hashRest(f, h, hashed); err != nil {
+		return nil, err
 	}
 	if !f.checked {
 		f.xxh3 = h.xxh3.Sum64()
@@ -323,4 +319,25 @@ func (d *download) sum(f *file, h *fileHash, hashed int64) ([]byte, error) {
 		return f.Sha256, nil
 	}
 	return d.sum(f, nil, 0)
+}
+
+// hashRest gives h the file's bytes in the pack, but for the first hashed of them.
+func (d *download) hashRest(f *file, h *fileHash, hashed int64) error {
+	if hashed == f.Size {
+		return nil
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	rest := io.NewSectionReader(d.pack.file, f.offset+hashed, f.Size-hashed)
+	paced := readerFunc(func(b []byte) (int, error) {
+		n, err := rest.Read(b)
+		if h.sha != nil {
+			d.link.Compute(budget.WithClass(d.ctx, d.class()), int64(n))
+		}
+		return n, err
+	})
+	if _, err := io.CopyBuffer(h, paced, buffer[:]); err != nil {
+		return fmt.Errorf("read the local copy of %s: %w", f.Name, err)
+	}
+	return nil
 }

@@ -198,7 +198,7 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 		}
 	}
 	// A whole file is hashed as it comes, so nothing reads it again.
-	cold := d.unread && d.watches.Load() == 0 && p.to-p.from == p.file.Size
+	cold := d.unread.Load() && d.watches.Load() == 0 && p.to-p.from == p.file.Size
 	if cold && p.file.Size >= engine.PartSize { // it has a part of the pack to itself
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
@@ -302,6 +302,9 @@ func (f *file) receivedFrom(at *location) {
 // check compares a complete file with its entry's hash, and has it fetched again if they differ. Its last
 // piece came from q, or from a peer if that is nil.
 func (l *Loader) check(d *download, f *file, q *request) error {
+	if l.awaitFingerprint(d, f, q) {
+		return nil
+	}
 	sum, err := d.sum(f, f.hash, f.hashed)
 	var at *location // that is to blame
 	switch {

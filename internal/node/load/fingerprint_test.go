@@ -8,11 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -25,6 +22,7 @@ func fingerprinted(t *testing.T, beforeFollower func(*world), fault fault) (*nod
 	leader.load(s)
 	leader.seal(s)
 	leader.Drop(s.Id)
+	s = w.change(s.Id, func(s *pb.Shard) { s.Replicas[1].Late = true })
 	w.do(func() { clear(w.reads); beforeFollower(w) })
 	w.setFault(func(context.Context, string, int, []byte) (io.Reader, error) { return nil, io.ErrUnexpectedEOF })
 	follower.load(s)
@@ -62,56 +60,6 @@ func TestAFollowerWithFingerprintsComputesNoSHA256(t *testing.T) {
 	follower.seal(s)
 }
 
-func TestALeaderThatIsBehindUsesItsPartnersFingerprintsAndPassesThemOn(t *testing.T) {
-	w := newWorld(t)
-	s := w.shard(1, 1, 12, worthFingerprints/11/1000)
-	leader, partner, third := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2), w.nodeOnRealDisk(3)
-	partner.load(s)
-	partner.outcome(s)
-	var made fingerprints
-	partner.locked(func() { made = partner.replicas[s.Id].download.made })
-	for _, n := range []*node{leader, third} {
-		w.setFault(func(context.Context, string, int, []byte) (io.Reader, error) { return nil, io.ErrUnexpectedEOF })
-		n.load(s)
-		var d *download
-		eventually(t, "the partner's fingerprints", func() (given bool) {
-			n.locked(func() {
-				n.window.Tick(time.Second, 1e12, false)
-				n.askForFingerprints(n.replicas[s.Id].job)
-				d = n.replicas[s.Id].download
-				given = d != nil && d.given != nil
-			})
-			return given
-		})
-		w.setFault(nil)
-		n.outcome(s)
-		for i := range d.files {
-			if !bytes.Equal(d.given, made) || d.newHash(&d.files[i]).sha != nil {
-				t.Fatalf("%s computes the SHA-256 of file %d", n.Node, i)
-			}
-		}
-	}
-	leader.seal(s)
-}
-
-func TestFingerprintsAreAskedForHoweverManyShardsHaveStarted(t *testing.T) {
-	w := newWorld(t)
-	n := w.node(2)
-	s := w.shard(1, 1, 1, 1)
-	j := &job{}
-	for i := range 3 * sharedShards {
-		j.fetching = append(j.fetching, &download{
-			content: &content{}, replica: &replica{shard: s, id: n.id}, watching: t.Context(), lacksFingerprints: true, started: i < sharedShards+1,
-		})
-	}
-	n.locked(func() { n.askForFingerprints(j) })
-	for i, d := range j.fetching {
-		if d.asked != (i <= 2*sharedShards) {
-			t.Errorf("download %d has asked: %v", i, d.asked)
-		}
-	}
-}
-
 func TestAFingerprintCatchesAFlippedBit(t *testing.T) {
 	flipped := map[string]bool{}
 	var w *world
@@ -143,7 +91,7 @@ func TestAFileThatChangesAfterTheLeaderHasReadItIsNotAccepted(t *testing.T) {
 func TestAFollowerDoesWithoutUsefulFingerprints(t *testing.T) {
 	for name, answer := range map[string]http.HandlerFunc{
 		"an older leader": http.NotFound,
-		"a silent leader": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"a silent leader": func(_ http.ResponseWriter, r *http.Request) { _, _ = io.ReadAll(r.Body); <-r.Context().Done() },
 		"too few":         func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("few")) },
 		"wrong ones": func(w http.ResponseWriter, _ *http.Request) {
 			_, _ = w.Write(bytes.Repeat([]byte{1}, len(emptyFingerprints(12))))
@@ -161,27 +109,6 @@ func TestAFollowerDoesWithoutUsefulFingerprints(t *testing.T) {
 				t.Errorf("%d files were fetched again", follower.traffic().Retries)
 			}
 		})
-	}
-}
-
-func TestAShardIsPutOffForItsFingerprintsOnlyAtSpeedAndNotForLong(t *testing.T) {
-	const size = 1e12 // a second's worth, so that its own size is the bound
-	var l Loader
-	j := &job{order: &pb.JobOrder{Source: api.Source_SOURCE_STORE}}
-	d := &download{content: &content{size: size}, job: j, lacksFingerprints: true}
-	if l.window.Tick(time.Second, noticeableRate/2, false); l.putOff(d) {
-		t.Error("it is put off on a slow link")
-	}
-	l.window = pace.Window{}
-	l.window.Tick(time.Second, 1e12, false)
-	for range mostPassing {
-		if !l.putOff(d) {
-			t.Fatalf("it is not put off after %d bytes", j.served)
-		}
-		j.served += size
-	}
-	if l.putOff(d) {
-		t.Error("it is still put off")
 	}
 }
 

@@ -31,9 +31,13 @@ func (j *job) firstPass() []*download {
 }
 
 // inFirstPass reports whether the second pass has something to wait for. That includes downloaded replicas that tables
-// still wait for, whose syncs would queue behind its writes.
+// still wait for, whose syncs would queue behind its writes, but not those that wait for another node's fingerprints.
 func (j *job) inFirstPass() bool {
-	return len(j.firstPass()) > 0 || len(j.queue) > 0 && !j.queue[0].sealed() && !j.queue[0].order().SecondPass()
+	if slices.ContainsFunc(j.firstPass(), func(d *download) bool { return !d.waits() }) {
+		return true
+	}
+	i := slices.IndexFunc(j.queue, func(r *replica) bool { return r.download == nil || r.download.over || !r.download.waits() })
+	return i >= 0 && !j.queue[i].sealed() && !j.queue[i].order().SecondPass()
 }
 
 // pressing returns the downloads that may be worked on. While tables that are wanted first arrive,

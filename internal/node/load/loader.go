@@ -84,6 +84,7 @@ type Loader struct {
 	window pace.Window
 	slack  bool    // the window has had room since the last tick
 	inflow float64 // recent bytes a second, from stores and peers
+	spare  spare
 
 	alarm                     *time.Timer
 	alarmAt, ticked, reported time.Time

@@ -43,8 +43,9 @@ const (
 )
 
 var (
-	errPeerSilent = errors.New("the peer has stopped sending")
-	errPeerSlow   = errors.New("the peer is much slower than the store")
+	errPeerSilent     = errors.New("the peer has stopped sending")
+	errUnknownRequest = errors.New("the peer does not know the request")
+	errPeerSlow       = errors.New("the peer is much slower than the store")
 )
 
 // peerSet has a bit for each of a download's peers.
@@ -269,6 +270,9 @@ func (l *Loader) ask(ctx context.Context, url string, body io.Reader) (io.ReadCl
 	}
 	if response.StatusCode != http.StatusOK {
 		_ = response.Body.Close()
+		if response.StatusCode == http.StatusNotFound {
+			return nil, errUnknownRequest
+		}
 		return nil, fmt.Errorf("the peer answered %s", response.Status)
 	}
 	return response.Body, nil

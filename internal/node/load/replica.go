@@ -45,6 +45,9 @@ type replica struct {
 	span     keys.Span // of the lease
 	record   *record
 
+	claim *claim
+	key   []byte // see fingerprintKey
+
 	damage []*pb.Damage // at the ordered epoch
 	// failedChecks counts failures to attach or read back at this epoch. With any, the files are
 	// inspected and this replica reads back too.
@@ -100,7 +103,7 @@ func (r *replica) readsBack() bool {
 	if order.GetPolicy().GetVerifyAtEnd() && !order.ReadBack {
 		return r.failedChecks > 0
 	}
-	return r.failedChecks > 0 || r.leads() || order.GetPolicy().GetVerifyEveryReplica()
+	return r.failedChecks > 0 || r.checks() || order.GetPolicy().GetVerifyEveryReplica()
 }
 
 // pending reports whether the replica has loading left to do.

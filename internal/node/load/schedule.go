@@ -74,7 +74,7 @@ func (l *Loader) run() {
 		}
 		l.keepTime(now)
 		for _, j := range l.jobs {
-			l.askForFingerprints(j)
+			l.shareChecks(j, now)
 			l.steerPeers(j, now)
 			l.startCopies(j, now)
 		}
@@ -207,8 +207,8 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 	if j.shares() {
 		return l.nextShared(j, now)
 	}
-	// Within a priority, a node's own shards go first at the end, which leaves no read-back for last.
-	// So do those that are wanted first while the job is new, which wastes nothing if it then shares.
+	// Within a priority, the shards that a node checks go first at the end, which leaves no read-back for last.
+	// So do those that it leads and are wanted first while the job is new, which wastes nothing if it then shares.
 	hurried := j.order.Source == api.Source_SOURCE_AUTO && l.window.Rising() && len(j.firsts()) > 0
 	ownFirst := j.tokens() == 0 && (j.ending() || hurried)
 	var second *download // to be taken if nothing better follows
@@ -219,7 +219,7 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 		switch {
 		case second != nil && (!d.replica.shard.MayPass(second.replica.shard) || d.replica.order().CompareUrgency(second.replica.order()) != 0):
 			return second
-		case (d.started || d.replica.leads() || !ownFirst && !l.putOff(d)) && !l.crowded(d):
+		case (d.started || !ownFirst || d.replica.claims() || d.replica.leads() && (hurried || d.made == nil)) && !l.crowded(d):
 			return d
 		case second == nil:
 			second = d

@@ -17,8 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
-// A shard's replicas make four kinds of request to each other. All name the shard, its epoch and its
-// digest in the query.
+// A shard's replicas make five kinds of request to each other. All name the shard and its epoch in the query, and all but
+// a claim its digest.
 //
 //   - A watch is answered with a stream of events, which ends when no more will come. The query says
 //     whether the watcher cannot read the store.
@@ -27,6 +27,7 @@ import (
 //   - A recheck names a file, its offset, size and SHA-256, and has any key in its body. The answer says
 //     whether the store gives the peer that file.
 //   - A request for fingerprints is answered with them, or with nothing, when the download has ended.
+//   - A claim names a replica that would check the shard, and has its key in the body. A replica that objects answers with its own key.
 const (
 	// PeerPattern is where a node serves its Loader to other nodes.
 	PeerPattern      = "POST " + peerPath
@@ -35,6 +36,7 @@ const (
 	readPath         = peerPath + "read"
 	recheckPath      = peerPath + "recheck"
 	fingerprintsPath = peerPath + "fingerprints"
+	claimPath        = peerPath + "claim"
 
 	maxReadBody = 1 << 20
 
@@ -122,6 +124,8 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = l.serveWatch(ctx, w, q)
 	case fingerprintsPath:
 		err = l.serveFingerprints(ctx, w, q)
+	case claimPath:
+		err = l.serveClaim(w, r, q)
 	case readPath:
 		d, pieces, refusal := l.parseRead(q, http.MaxBytesReader(w, r.Body, maxReadBody))
 		if refusal != nil {
