@@ -94,7 +94,7 @@ func (c *conn) Read(b []byte) (int, error) {
 				wake = p.queue[0].arrives
 			}
 		case !p.passes(len(p.queue[0].data)), p.carrying:
-		case p.carried > 0 || p.from.rate == 0 && p.to.rate == 0:
+		case p.carried > 0 || !p.from.limited() && !p.to.limited():
 			return p.take(b), nil
 		default:
 			p.carrying = true
@@ -104,9 +104,11 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 }
 
-// carry waits for the hosts' links to carry some bytes. A read does not wait for them itself, since a close must end it at once.
+// carry waits for the hosts' processors and links to carry some bytes. A read does not wait for them itself, since a close must end it at once.
 func (p *pipe) carry(length int) {
+	p.from.processor.work(length)
 	links.Path{&p.from.out, &p.to.in}.Carry(length)
+	p.to.processor.work(length)
 	p.set(func() { p.carrying, p.carried = false, length })
 }
 

@@ -36,10 +36,11 @@ type Traffic struct{ Messages, Bytes int64 }
 type Host struct {
 	IP string
 
-	net     *Network
-	rate    int64
-	in, out links.Bucket
-	silent  int // how many faults keep it from sending and receiving
+	net       *Network
+	rate      int64
+	in, out   links.Bucket
+	processor processor
+	silent    int // how many faults keep it from sending and receiving
 }
 
 // A cut holds up the messages of at least some length.
@@ -123,6 +124,9 @@ func (h *Host) SetRate(rate int64) {
 	h.in.SetRate(rate)
 	h.out.SetRate(rate)
 }
+
+// limited reports whether bytes take time to pass the host. It needs the lock.
+func (h *Host) limited() bool { return h.rate > 0 || h.processor.limited() }
 
 // Silence holds up all that the host sends and is sent, until end is first called.
 func (h *Host) Silence() (end func()) {

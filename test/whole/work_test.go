@@ -82,18 +82,23 @@ func median(runs []work) work {
 	return middle
 }
 
-func judge(t *testing.T, file string, got work, task task) {
+// recorded returns the record in a file, which -record first replaces with got.
+func recorded(t *testing.T, file string, got work) (want work) {
 	text, err := json.MarshalIndent(got, "", "  ")
-	if t.Logf("the medians: %s", text); *record && err == nil {
+	if t.Logf("measured: %s", text); *record && err == nil {
 		err = os.WriteFile(file, append(text, '\n'), 0o644)
 	}
-	var want work
 	if err == nil {
 		text, err = os.ReadFile(file)
 	}
 	if err != nil || json.Unmarshal(text, &want) != nil {
 		t.Fatalf("%s is no record: %v", file, err)
 	}
+	return want
+}
+
+func judge(t *testing.T, file string, got work, task task) {
+	want := recorded(t, file, got)
 	for _, name := range slices.Sorted(maps.Keys(got)) {
 		if math.Abs(got[name]-want[name]) > task.slack(name, want[name]) {
 			t.Errorf("%s: %v, and %s has %v. If that is meant, run `go test ./test/whole -run TestWork -record`, and say why in the commit",
