@@ -35,6 +35,10 @@ const (
 	waitGrowth                         = 3
 	// Nodes that do not share are tried again early once their last trial would have counted as a gain for fallenTime.
 	fallenTime = 3 * time.Second
+	// If sharing leaves the store under idleShare of its rate, the nodes are the limit, and each copy costs two of them.
+	// They then use the store as well, until it has been busy again for looseTime.
+	idleShare = 0.75
+	looseTime = 2 * time.Second
 )
 
 // Intake sums what some nodes received while they had downloads.
@@ -119,6 +123,9 @@ type Chooser struct {
 	tried  rates         // with copies, late in the last trial
 	lead   int           // of its samples for sharing over those against
 	fallen time.Duration // for which the rates have been well below that trial's
+
+	storeRate float64       // bytes a second to all the nodes, without copies
+	loose     time.Duration // what is left of looseTime
 }
 
 // TakeOver returns a Chooser that goes on from the order which a node has from an earlier leader.
@@ -149,6 +156,8 @@ func (c *Chooser) order(sharing bool) pb.Sharing {
 	switch {
 	case sharing && c.phase == measuring:
 		return pb.Sharing_SHARING_PAUSED
+	case sharing && c.loose > 0:
+		return pb.Sharing_SHARING_LOOSELY
 	case sharing && c.verdict.plain:
 		return pb.Sharing_SHARING_FULLY
 	case sharing:
@@ -163,12 +172,13 @@ func (c *Chooser) order(sharing bool) pb.Sharing {
 func (c *Chooser) Tick(s Sample) {
 	c.spent += s.Time
 	all, now, thin := s.sum()
-	copied := float64(all.Peers) / all.Time.Seconds()
+	copied, storeRate := float64(all.Peers)/all.Time.Seconds(), float64(all.Store)/s.Time.Seconds()
 	worth := float64(s.Left) > now.all*leastLeft.Seconds()
 	waits := all.waits() || len(thin) > 0
 	switch {
 	case c.phase == measuring && (c.verdict.sharing || worth && waits) && copied < strayShare*now.all:
 		c.measure(now, thin)
+		c.storeRate = storeRate
 	case c.phase == measuring:
 		c.alone = rates{}
 	case c.phase == trying:
@@ -177,6 +187,9 @@ func (c *Chooser) Tick(s Sample) {
 		allShare := c.verdict.sharing && c.verdict.only == nil
 		if c.fallen += s.Time; allShare || !waits || !c.tried.beats(now, thin) {
 			c.fallen = 0
+		}
+		if c.loose -= s.Time; allShare && storeRate < idleShare*c.storeRate {
+			c.loose = looseTime
 		}
 		if worth && (c.spent >= c.wait || c.fallen >= fallenTime) {
 			*c = Chooser{verdict: c.verdict, wait: c.wait}

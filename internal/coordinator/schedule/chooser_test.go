@@ -140,6 +140,14 @@ func TestCopiesThatHadBegunDoNotCountAsTheStore(t *testing.T) {
 	}
 }
 
+func TestNodesThatShareStillUseAnIdleStore(t *testing.T) {
+	s := newSite(20e6, 2e6).run(3 * time.Second)
+	s.Tick(Sample{Time: sampleTime, Zones: map[string]Intake{"": {Peers: 4e6, Time: sampleTime}}, Left: 1e15})
+	if s.run(looseTime + sampleTime); s.orders[pb.Sharing_SHARING_LOOSELY] != looseTime || s.Order() != pb.Sharing_SHARING_ON {
+		t.Errorf("%v after the orders %v", s.Order(), s.orders)
+	}
+}
+
 func TestNoTrialIsMadeNearTheEnd(t *testing.T) {
 	var c Chooser
 	for range 10 {

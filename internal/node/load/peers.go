@@ -80,7 +80,7 @@ func (l *Loader) steerPeers(j *job, now time.Time) {
 	shares := j.shares()
 	watched := min(len(j.pressing()), sharedShards)
 	for i, d := range j.fetching {
-		wanted := shares && i < watched && !d.replica.sealed() && !d.pack.troubled.Load()
+		wanted := (shares || j.copiesFromPeers()) && i < watched && !d.replica.sealed() && !d.pack.troubled.Load()
 		if !wanted && len(d.peers) == 0 {
 			continue
 		}

@@ -17,8 +17,7 @@ const refusalMemory = 3 * time.Second
 type sharing struct {
 	ordered pb.Sharing    // never undecided once the job has an order
 	refused time.Duration // what is left of refusalMemory
-	// unaided says that a pause in the copies has left the node nothing to read. It then reads any file, or the
-	// store would seem slower than it is.
+	// unaided says that the order wants the store kept busy, and that the node had nothing to read. It then reads any file.
 	unaided bool
 
 	micros, waitingMicros int64 // as in pb.Intake
@@ -38,6 +37,11 @@ func (s *sharing) follow(order pb.Sharing) {
 func (s *sharing) tick(t sample, limit pb.JobReport_Limit) {
 	if s.refused = max(s.refused-t.Time, 0); t.Throttled || t.Failing {
 		s.refused = refusalMemory
+	}
+	// A node that is behind its peers has no files of its own, and a paused job would take that for a slow store.
+	ownLimit := limit == pb.JobReport_DISK || limit == pb.JobReport_PROCESSOR
+	if !t.Hungry && (s.ordered == pb.Sharing_SHARING_LOOSELY || s.ordered == pb.Sharing_SHARING_PAUSED && !ownLimit) {
+		s.unaided = true
 	}
 	if s.micros += t.Time.Microseconds(); t.Hungry && (limit == pb.JobReport_LINK || limit == pb.JobReport_STORE) {
 		s.waitingMicros += t.Time.Microseconds()
@@ -71,7 +75,9 @@ func (j *job) copiesFromPeers() bool { return j.runs() && j.mode().Copies() }
 func (j *job) storeLimits() bool { return j.runs() && j.mode().HasVerdict() }
 
 // shares reports whether the job's replicas divide the reading of the store among them.
-func (j *job) shares() bool { return j.copiesFromPeers() || j.storeLimits() && !j.sharing.unaided }
+func (j *job) shares() bool {
+	return (j.copiesFromPeers() || j.storeLimits()) && (!j.sharing.unaided || j.mode() != j.sharing.ordered)
+}
 
 // sparesStore reports whether late replicas of sealed shards are better sent as snapshots. That is never undone, so it takes
 // the word of the operator or of the store itself, or a gain that leaves the leader no doubt.

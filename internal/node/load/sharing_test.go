@@ -40,3 +40,15 @@ func TestOnlyAPlainVerdictGivesLateReplicasUp(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithNothingToReadKeepsTheStoreBusyWhenToldTo(t *testing.T) {
+	for order, want := range map[pb.Sharing]bool{pb.Sharing_SHARING_ON: false, pb.Sharing_SHARING_PAUSED: true, pb.Sharing_SHARING_LOOSELY: true} {
+		l, j := idleLoader(&pb.JobOrder{Sharing: order})
+		if j.sharing.tick(sample{}, pb.JobReport_PEERS); j.shares() == want || j.copiesFromPeers() != order.Copies() {
+			t.Errorf("under %v, leaving files to peers is %t and copying %t", order, j.shares(), j.copiesFromPeers())
+		}
+		if l.SetJob(&pb.JobOrder{Job: 1, Sharing: pb.Sharing_SHARING_FULLY}); !j.shares() {
+			t.Errorf("after %v, the node still reads every file", order)
+		}
+	}
+}
