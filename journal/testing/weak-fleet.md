@@ -30,10 +30,13 @@ These runs had 12 nodes, on a machine whose load average was 40 to 110 on 32 cor
 | Build | Floors | CPU-s a GB | From peers | Moved | Named as stalled | Tail |
 |---|---|---|---|---|---|---|
 | f33ba29b | 2.67 | 8.5 | 12% | 21% | 1 | 13 s |
-| 729f636f, with the clients' shard led by a slowest node | 4.72 | 10.9 | 5% | 27% | | |
+| 729f636f, with one node at 5% of its peers | 4.72 | 10.9 | 5% | 27% | | |
+| 2b58a194, in which the leader decides on sharing; the seed of the first row | 1.88 | 5.2 | 0 | 17% | 0 | 28 s |
+
+In the last, one node kept about 15 late replicas to load while the others were idle. We have not found why.
 
 **The clients' tables all lie in one shard,** as they did in the script, since a new table gets none of its own. Three nodes thus do all the clients' work, and the seed decides how weak those are.
-One such node ran at 5% of its peers, and the job waited two minutes for it. Compare builds on the same seeds.
+That is the likely reason for the second row, in which the job waited two minutes for that node. Compare builds on the same seeds.
 
 We tried the real runs' clients, spread over all nodes, and dropped them. A node's 13 requests a second took 0.06 of a core, which is a tenth of a real machine and over a third of a quota.
 With 729f636f, that gave 3.05 floors with clients that wait for each answer, and 3.97 with the lab's usual ones, which do not. Such a row measures the cost of a request, and hides the rest.
@@ -57,12 +60,12 @@ which would take gigabytes of simulated disks. **The spells stand in for it.** S
 
 A node goes wrong in about half of the runs, so a median of seven passed on the old code with the shorter spells. The test takes the mean:
 
-| Mean of seven runs | 729f636f | With the leader's decision, twice | Allowed above the record |
+| Mean of seven runs | 729f636f | With the leader's decision, three times | Allowed above the record |
 |---|---|---|---|
-| Replicas given up | 5.3 | 0, 0 | 1 |
-| Bytes from peers | 4.9% | 1.0, 0.6% | 3% |
-| Time over the floor | 1.56 | 1.36, 1.32 | 0.2 |
-| Replicas moved | 17% | 16, 15% | 5% |
+| Replicas given up | 5.3 | 0, 0, 0 | 1 |
+| Bytes from peers | 4.9% | 1.0, 0.6, 0.7% | 3% |
+| Time over the floor | 1.56 | 1.36, 1.32, 1.38 | 0.2 |
+| Replicas moved | 17% | 16, 15, 15% | 5% |
 
 It cannot see the CPU cost of a file or a request, and the old code named a sound node in only one of its runs. It does show the link's governor taking a processor's delay for a queue:
 with no client, a file took 1.08 requests, and with one, 3.04.
