@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -75,7 +76,50 @@ func readPages[E any](ctx context.Context, b *Backup, pages []*page, parse func(
 	})
 }
 
+// An earlyPage is one that [Backup.ReadAhead] fetches.
+type earlyPage struct {
+	fetched chan struct{}
+	stored  atomic.Pointer[[]byte] // nil once it has been used
+	err     error
+}
+
+// ReadAhead starts to fetch the first pages that list files, and returns a Backup that uses them. It saves a round trip for
+// a caller that is about to read all tables and then their files. That must call stop afterwards.
+func (b *Backup) ReadAhead(ctx context.Context) (_ *Backup, stop func()) {
+	var fetching parallel.Tasks
+	ctx, cancel := context.WithCancel(ctx)
+	ahead, room := *b, limits.Buffer(fetchAheadBytes)
+	ahead.early = map[*page]*earlyPage{}
+	for _, p := range pointers(b.root.FilePages[:min(len(b.root.FilePages), fetchAhead)]) {
+		if room -= p.Size; room < 0 {
+			break
+		}
+		early := &earlyPage{fetched: make(chan struct{})}
+		ahead.early[p] = early
+		fetching.Go(func() {
+			defer close(early.fetched)
+			stored, err := b.fetchPage(ctx, p)
+			early.err = err
+			early.stored.Store(&stored)
+		})
+	}
+	return &ahead, func() {
+		cancel()
+		fetching.Wait()
+	}
+}
+
 func (b *Backup) fetchPage(ctx context.Context, p *page) ([]byte, error) {
+	if early := b.early[p]; early != nil {
+		select {
+		case <-early.fetched:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if stored := early.stored.Swap(nil); stored != nil {
+			return *stored, early.err
+		}
+	}
 	stored, err := b.Data().readVerified(ctx, p.extent())
 	if _, wrong := errors.AsType[mismatch](err); wrong {
 		return nil, invalid("page %s: %w; copy it again from a sound copy of the backup", p.Name, err)

@@ -28,6 +28,7 @@ type Backup struct {
 	root   *root
 	stored []byte // the root
 	key    ObjectKey
+	early  map[*page]*earlyPage // see ReadAhead
 }
 
 // Encrypted reports whether the backup needs a key.

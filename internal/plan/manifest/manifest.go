@@ -94,6 +94,11 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 }
 
 func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) (*Manifest, error) {
+	if len(r.Selection.Include) == 0 && len(r.Selection.Exclude) == 0 && r.Only == nil {
+		var stop func()
+		b, stop = b.ReadAhead(ctx)
+		defer stop()
+	}
 	tables, excluded, err := selectTables(ctx, b, r.Selection)
 	if err != nil {
 		return nil, err

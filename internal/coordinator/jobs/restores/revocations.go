@@ -22,13 +22,12 @@ import (
 // A restore takes on the revocations that its backup carries, if its cluster trusts the same authority.
 // Under another authority the same names belong to other credentials.
 
-// backupRevocations returns the revocations that a restore must add to the catalog. It refuses a caller or a process that is, or may be, among them.
+// newRevocations returns those of the revocations from readRevocations that a restore must add to the catalog. It refuses a caller or a process that is, or may be, among them.
 // Any list may be the only one with the latest, so one that cannot be read refuses the restore, unless r allows that.
-func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, at located) (added []*api.Revocation, warnings []string, _ error) {
+func (rn *Runner) newRevocations(ctx context.Context, r *api.RestoreRequest, found access.Revoked, unread []error) (added []*api.Revocation, warnings []string, _ error) {
 	if r.VerifyOnly {
 		return nil, nil, nil
 	}
-	found, unread := rn.readRevocations(ctx, r, at)
 	for _, err := range unread {
 		if !r.AllowMissingRevocations {
 			return nil, nil, fmt.Errorf("%w; revoked credentials might work again, so mend that and run the command again, or pass --allow-missing-revocations", err)
@@ -69,6 +68,9 @@ func (rn *Runner) backupRevocations(ctx context.Context, r *api.RestoreRequest, 
 // readRevocations joins the lists of a backup's locations, and says which it could not read. A repository's list grows after its
 // points are made, so the locations that failed to give a point count too. All copies of a single backup have the same list.
 func (rn *Runner) readRevocations(ctx context.Context, r *api.RestoreRequest, at located) (found access.Revoked, unread []error) {
+	if r.VerifyOnly {
+		return found, nil
+	}
 	note := func(url string, err error) {
 		if err != nil {
 			unread = append(unread, fmt.Errorf("cannot read the revocations at %s: %w", objstore.Typed(url), err))
@@ -97,7 +99,8 @@ func (rn *Runner) readRevocations(ctx context.Context, r *api.RestoreRequest, at
 // adoptRevocationsAt takes on the revocations at further locations of a job's backup. job is its request.
 func (rn *Runner) adoptRevocationsAt(ctx context.Context, job *api.RestoreRequest, at located, allowMissing bool) (warnings []string, _ error) {
 	r := &api.RestoreRequest{VerifyOnly: job.VerifyOnly, Plaintext: job.Plaintext, AllowMissingRevocations: allowMissing}
-	added, warnings, err := rn.backupRevocations(ctx, r, at)
+	found, unread := rn.readRevocations(ctx, r, at)
+	added, warnings, err := rn.newRevocations(ctx, r, found, unread)
 	if err == nil && len(added) > 0 {
 		err = rn.Propose(catalog.Revoke(added))
 	}

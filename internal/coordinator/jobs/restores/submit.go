@@ -22,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/transport/access"
 )
 
 // defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
@@ -188,6 +189,15 @@ func (s *submission) end() {
 
 // admit reads the backup's manifest and revocations, and refuses a backup that the cluster cannot or may not read. It changes nothing.
 func (s *submission) admit(ctx context.Context) error {
+	var (
+		reading parallel.Tasks
+		revoked access.Revoked
+		unread  []error
+	)
+	defer reading.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reading.Go(func() { revoked, unread = s.readRevocations(ctx, s.r, s.found) }) // which takes as many round trips as the manifest
 	m, nodes, err := s.inspect(ctx, s.r, s.found)
 	if err != nil {
 		return s.explainNoMatch(ctx, s.r, s.found, err)
@@ -199,7 +209,8 @@ func (s *submission) admit(ctx context.Context) error {
 	if err := s.CheckHasKey(); err != nil && !s.r.Plaintext {
 		return err
 	}
-	if s.revocations, s.warnings, err = s.backupRevocations(ctx, s.r, s.found); err != nil {
+	reading.Wait()
+	if s.revocations, s.warnings, err = s.newRevocations(ctx, s.r, revoked, unread); err != nil {
 		return err
 	}
 	if s.rewinds, err = s.inPlace(); err == nil && !s.rewinds && (!s.r.Follow || !s.r.Replace) {

@@ -1,0 +1,39 @@
+package backup_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/backup/backuptest"
+)
+
+func TestReadingAheadFetchesEachPageOnceAndHidesNoLoss(t *testing.T) {
+	store, want := &backuptest.Memory{}, map[string]map[string]string{"a": {"1": "x", "2": "y"}, "b": {"3": "z"}}
+	b := backuptest.Write(t, store, want, 1)
+	walk := func() error {
+		ahead, stop := b.ReadAhead(t.Context())
+		defer stop()
+		tables, err := ahead.Tables(t.Context(), backup.Selection{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return ahead.Files(t.Context(), tables, func(int, backup.File) error { return nil })
+	}
+	before := store.Gets()
+	if err := walk(); err != nil || store.Gets()-before != len(b.Pages()) {
+		t.Errorf("%d pages took %d requests: %v", len(b.Pages()), store.Gets()-before, err)
+	}
+	ahead, stop := b.ReadAhead(t.Context())
+	for range 2 {
+		if got := backuptest.Contents(t, ahead); !reflect.DeepEqual(got, want) {
+			t.Errorf("the backup holds %v", got)
+		}
+	}
+	stop()
+	store.Remove(b.Pages()[len(b.Pages())-1])
+	if err := walk(); !errors.Is(err, backup.ErrInvalid) {
+		t.Errorf("a missing page gave %v", err)
+	}
+}
