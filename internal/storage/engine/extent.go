@@ -108,6 +108,15 @@ func (r *scanReader) peek(ctx context.Context, offset int64, size int) ([]byte, 
 	return r.buffer[offset-r.start:][:size], nil
 }
 
+// readEnd reads all of a small file, and of a larger one what opening it needs. That goes backwards from the footer, which would take four reads.
+func (r *scanReader) readEnd(ctx context.Context) error {
+	const indexAndProperties = 8 << 10 // of a file of a few megabytes
+	if r.Size() <= scanWindow {
+		return r.fill(ctx, 0)
+	}
+	return r.fill(ctx, r.Size()-indexAndProperties)
+}
+
 // fill reads the window that begins at offset.
 func (r *scanReader) fill(ctx context.Context, offset int64) error {
 	end := min(offset+scanWindow, r.Size())
