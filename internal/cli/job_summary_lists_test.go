@@ -23,6 +23,14 @@ func TestASummaryNamesAFewNodesAndCountsTheRest(t *testing.T) {
 	}
 }
 
+func TestAProgressLineGivesNoRateThatANewLeaderHasNotMeasured(t *testing.T) {
+	for want, left := range map[string]float64{"1m40s left": 100, "0 B/s, time left unknown": -1} {
+		if got := describePace(&api.Job{State: api.JobRunning, Phase: "load", SecondsLeft: left}); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestAProgressLineSaysWhatIsUnknown(t *testing.T) {
 	for want, left := range map[string][2]float64{
 		"1 B/s, time left unknown":                        {-1, -1},
