@@ -15,7 +15,9 @@ const (
 	// It is not measured while copies that had begun still bring strayShare of the bytes.
 	strayShare = 0.1
 	// No trial is made unless nodes spend waitingShare of their time waiting for bytes, with their disks and processors idle.
+	// Half of their time will do if that goes on for halfIdleTime.
 	waitingShare = 0.7
+	halfIdleTime = 5 * time.Second
 	// Nor is one made with less than leastLeft to go.
 	leastLeft = 3 * time.Second
 
@@ -113,10 +115,11 @@ type verdict struct {
 // copying from peers as well brings in more bytes, for the job or for a zone that was behind, the store or that zone's path
 // to it was the limit. The rates are sums over many nodes, so that one node's read-back or busy moment decides nothing.
 type Chooser struct {
-	verdict verdict
-	wait    time.Duration // before it is checked
-	phase   phase
-	spent   time.Duration // in the phase
+	verdict  verdict
+	wait     time.Duration // before it is checked
+	phase    phase
+	spent    time.Duration // in the phase
+	halfIdle time.Duration // grows while the nodes mostly wait, and shrinks while they do not
 
 	alone  rates         // without copies
 	thin   []string      // the zones that were thin in every sample of those
@@ -174,7 +177,12 @@ func (c *Chooser) Tick(s Sample) {
 	all, now, thin := s.sum()
 	copied, storeRate := float64(all.Peers)/all.Time.Seconds(), float64(all.Store)/s.Time.Seconds()
 	worth := float64(s.Left) > now.all*leastLeft.Seconds()
-	waits := all.waits() || len(thin) > 0
+	if 2*all.Waiting >= all.Time {
+		c.halfIdle = min(c.halfIdle+s.Time, 2*halfIdleTime)
+	} else {
+		c.halfIdle = max(c.halfIdle-s.Time, 0)
+	}
+	waits := all.waits() || len(thin) > 0 || c.halfIdle >= halfIdleTime
 	switch {
 	case c.phase == measuring && (c.verdict.sharing || worth && waits) && copied < strayShare*now.all:
 		c.measure(now, thin)
@@ -192,7 +200,7 @@ func (c *Chooser) Tick(s Sample) {
 			c.loose = looseTime
 		}
 		if worth && (c.spent >= c.wait || c.fallen >= fallenTime) {
-			*c = Chooser{verdict: c.verdict, wait: c.wait}
+			*c = Chooser{verdict: c.verdict, wait: c.wait, halfIdle: c.halfIdle}
 		}
 	}
 }

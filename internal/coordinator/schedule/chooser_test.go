@@ -148,6 +148,16 @@ func TestNodesThatShareStillUseAnIdleStore(t *testing.T) {
 	}
 }
 
+func TestNodesThatWaitForHalfOfTheirTimeGetATrialOnlyIfThatLasts(t *testing.T) {
+	var c Chooser
+	for at := time.Second; at < 2*halfIdleTime; at += time.Second {
+		c.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"": {Store: 1e6, Time: time.Second, Waiting: 600 * time.Millisecond}}, Left: 1e15})
+		if c.Order().Copies() != (at > halfIdleTime) {
+			t.Errorf("%v after %v", c.Order(), at)
+		}
+	}
+}
+
 func TestNoTrialIsMadeNearTheEnd(t *testing.T) {
 	var c Chooser
 	for range 10 {
