@@ -35,10 +35,11 @@ const (
 	firstSharedWait, longestSharedWait = 5 * time.Second, 2 * time.Minute
 	firstDirectWait, longestDirectWait = time.Minute, 15 * time.Minute
 	waitGrowth                         = 3
-	// Nodes that do not share are tried again early once their last trial would have counted as a gain for fallenTime.
+	// Nodes that do not share are tried again early once their last trial would have counted as a gain for fallenTime, or a
+	// third of that as a plain one.
 	fallenTime = 3 * time.Second
 	// If sharing leaves the store under idleShare of its rate, the nodes are the limit, and each copy costs two of them.
-	// They then use the store as well, until it has been busy again for looseTime.
+	// They then use the store as well, until it has been busy again for looseTime. After a plain gain it would add little.
 	idleShare = 0.75
 	looseTime = 2 * time.Second
 )
@@ -195,8 +196,10 @@ func (c *Chooser) Tick(s Sample) {
 		allShare := c.verdict.sharing && c.verdict.only == nil
 		if c.fallen += s.Time; allShare || !waits || !c.tried.beats(now, thin) {
 			c.fallen = 0
+		} else if c.tried.all > plainGain*now.all {
+			c.fallen += 2 * s.Time
 		}
-		if c.loose -= s.Time; allShare && storeRate < idleShare*c.storeRate {
+		if c.loose -= s.Time; allShare && !c.verdict.plain && storeRate < idleShare*c.storeRate {
 			c.loose = looseTime
 		}
 		if worth && (c.spent >= c.wait || c.fallen >= fallenTime) {

@@ -189,7 +189,8 @@ func (j *job) failed(place int, now time.Time) bool {
 		return lasted > giveUpAfter || j.sparesStore()
 	}
 	getsOn := j.cutOff(now) == nil && now.Sub(j.supply.moved) <= giveUpAfter
-	return lasted > giveUpAllAfter && (!getsOn || j.ending())
+	lasting := lasted > giveUpAllAfter || j.sparesStore() && j.throttle.Rate() == 0 // the leader has taken its time already
+	return lasting && (!getsOn || j.ending())
 }
 
 // A window is the front of a job's late replicas: those that may ask for snapshots.
