@@ -61,7 +61,10 @@ func (r *replica) replayFrom(index uint64, state []byte, staged Staged) {
 	record.LogOnly, record.Applied, record.State, r.log.applied, r.log.restated = false, index, state, index, restated{}
 	r.g.noteProgress(r.log.hard.commit, index)
 	r.storeFilled(staged)
-	r.host.checkpoints.note(r, 0) // which cuts the log, even if nothing is left to apply
+	// After a snapshot the log is cut even if nothing is left to apply. Otherwise only a command has it cut, as on the other founders.
+	if staged != nil {
+		r.host.checkpoints.note(r, 0)
+	}
 	if r.node != nil {
 		r.startNode() // which is given the committed entries again
 		r.helloAll()

@@ -91,7 +91,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 			continue
 		}
 		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
-			return !s.Reshaping() && !b.stoppedByZone(v, s, grace) && (noRoom[id] == replica.Id || b.unfit(v, s, replica, grace)) && r.replace(s, replica)
+			return !s.Reshaping() && !r.Busy(s) && !b.stoppedByZone(v, s, grace) && (noRoom[id] == replica.Id || b.unfit(v, s, replica, grace)) && r.replace(s, replica)
 		})
 		if i < 0 {
 			continue

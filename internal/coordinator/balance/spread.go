@@ -12,6 +12,9 @@ import (
 // spreadReplicas moves replicas from full nodes to empty ones. It doubles shards up in a zone only to
 // bring a node down to the required maximum, and only when no other move is left or under way.
 func (c *census) spreadReplicas() {
+	if c.repairing { // the mean is about to rise
+		return
+	}
 	required := c.required(replicas)
 	if c.shift(c.wanted(replicas), freely) || c.moving || c.shift(required, toExempt) {
 		return

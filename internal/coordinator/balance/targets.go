@@ -62,10 +62,13 @@ func NewRound(v *health.View) *Round {
 }
 
 // Follow counts the splits and merges that will have ended by the time the round's commands are applied,
-// given those that come before them in their batch.
+// given those that come before them in their batch. It also leaves the shards alone that those seal, since a move would be stale.
 func (r *Round) Follow(earlier []*pb.Command) {
 	shards, gained := r.View.ShardCount(), map[string]int{}
 	for _, command := range earlier {
+		if seal := command.GetSeal(); seal != nil {
+			r.busy[seal.Shard] = true
+		}
 		s, more := r.View.Shard(command.GetSettle().GetAt().GetShard()), 1
 		if s.GetSplit() == nil {
 			s, more = r.View.Shard(s.GetAbsorb().GetRight()), -1
@@ -162,8 +165,10 @@ func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 
 // Move orders one of s's replicas to t.
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target, cause pb.Move_Cause) {
+	// Such a load goes ahead of the first pass, and no census is taken meanwhile. Once a shard has had all its copies, only repair is worth that.
+	loads := s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s) && (cause == pb.Move_REPAIR || s.HasLate() || !s.Published)
 	move := &pb.Move{
-		At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s),
+		At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: loads,
 		Cause: cause, Loaded: max(0, s.StoredBytes-r.View.Left(s, from)),
 	}
 	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: move}}, s)

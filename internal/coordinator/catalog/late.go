@@ -50,7 +50,7 @@ func (c *Catalog) exchangeLate(cmd *pb.ExchangeLate) error {
 // still has its content and all those founders. Another replica must be left to plan as the leader.
 func (c *Catalog) canRefill(s *pb.Shard, old *pb.Replica, node string) bool {
 	founders := slices.DeleteFunc(slices.Clone(s.Members()), (*pb.Replica).GetJoiner)
-	return s.State == pb.Shard_SEALED && c.unfinished[s.Job] != nil && s.Content.GetReadBack() != nil && len(founders) == Copies &&
+	return s.State == pb.Shard_SEALED && c.unfinished[s.Job] != nil && (s.Content.GetReadBack() != nil || c.asSealed(s)) && len(founders) == Copies &&
 		!slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Node == node }) &&
 		slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r != old && !r.Late })
 }
@@ -75,11 +75,29 @@ func (c *Catalog) CopiesShareZone(s *pb.Shard) bool {
 	return !a.Late && !b.Late && c.nodes[b.Node].GetZone() == zone && c.nodes[late.Node].GetZone() != zone
 }
 
-// forgetContent drops the description of what a shard was made of, once no replica can need it.
-func forgetContent(s *pb.Shard) {
-	if s.Published && s.Content.GetReadBack() != nil && !s.HasLate() {
-		s.StoredBytes = cmp.Or(s.Content.RewrittenBytes, s.StoredBytes)
-		s.Content = &pb.Content{Epoch: s.Content.Epoch, PublishedWith: s.Content.PublishedWith}
+// asSealed reports whether a shard's job runs, and the shard has had no order since its seal: no move, fence, split, merge or recovery.
+// Its writes do not count, since they are in its log.
+func (c *Catalog) asSealed(s *pb.Shard) bool {
+	return c.Version() >= 7 && c.unfinished[s.Job] != nil && s.Content.GetFirstGen() == s.Gen && s.Gen != 0
+}
+
+// forgetContent drops the description of what a shard was made of, once no replica needs it. One that is asSealed keeps what a lost
+// replica's successor would need. Taking that away when the job ends would change every record, so it goes at the shard's next change.
+func (c *Catalog) forgetContent(s *pb.Shard) {
+	was := s.Content
+	if !s.Published || s.HasLate() || was.GetReadBack() == nil && (c.Version() < 7 || was.GetFirstGen() == 0) {
+		return
+	}
+	old := c.shardByID.Get(s.Id)
+	if old == nil && was.ReadBack == nil { // it comes from a checkpoint, which must read back as it was
+		return
+	}
+	keeps := c.asSealed(s) && was.RewrittenBytes == 0 && bytes.Equal(s.End, old.GetEnd())
+	s.StoredBytes = cmp.Or(was.RewrittenBytes, s.StoredBytes)
+	s.Content = &pb.Content{Epoch: was.Epoch, PublishedWith: was.PublishedWith}
+	if kept := s.Content; keeps {
+		kept.Piece, kept.FirstFile, kept.Files = was.Piece, was.FirstFile, was.Files
+		kept.Tables, kept.FirstGen, kept.FirstLeader = was.Tables, was.FirstGen, was.FirstLeader
 	}
 }
 

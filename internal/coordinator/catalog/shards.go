@@ -111,7 +111,7 @@ func (c *Catalog) order(s *pb.Shard) {
 
 // putShard stores s, whose start key must not have changed.
 func (c *Catalog) putShard(s *pb.Shard) {
-	forgetContent(s)
+	c.forgetContent(s)
 	old := c.shards.put(s)
 	c.shardByID.Set(s.Id, s)
 	c.shardChanged(old, s)

@@ -16,7 +16,7 @@ const lateChoices = 16
 
 // Forecasts improve as the first pass goes on, so a node keeps its excess until that is more than
 // waitingShare of what it can still give away before the seal.
-const waitingShare = 0.25
+const waitingShare = 0.6
 
 // secondPassShare is one worker's part of both passes.
 type secondPassShare struct {

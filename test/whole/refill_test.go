@@ -1,0 +1,59 @@
+package whole_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/test/whole"
+)
+
+// The node dies when most shards have all three copies. Clients have changed two of them by then, which need snapshots.
+func TestADeadNodesFinishedReplicasAreLoadedFromTheBackup(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		const tables, written = 48, 2
+		c := w.NewCluster("main", 9)
+		url, data := w.Store.Generate("b", gen.Config{Tables: tables, Files: tables, Bytes: 60 << 20, UniformTables: true, UniformFiles: true, Seed: w.Seed})
+		w.Store.SetRate(6 << 20)
+		c.Run("restore", url, "--id", "job", "--source", "store", "--ready-copies", "3", "--shard-size", "1500KiB", "--detach")
+		watchJob(c, "job", 2*time.Minute, func(job *api.Job) bool { return job.TablesDone > tables/2 })
+		w.Store.SetRate(1 << 20) // so that the job does not end yet
+		var open []string
+		for line := range strings.Lines(c.Run("tables")) {
+			if words := strings.Fields(line); slices.Contains(words, "ready") {
+				open = append(open, words[0])
+			}
+		}
+		for _, table := range open[:written] {
+			c.Run("put", table, "later", "value")
+		}
+		time.Sleep(2 * time.Second) // their logs are cut
+		c.Nodes()[0].Kill()
+		w.Store.SetRate(6 << 20)
+		job := awaitSuccess(c, "job", 2*time.Minute)
+
+		var lost int64
+		for _, moves := range job.Moves {
+			if moves.Cause == "repair" {
+				lost = moves.Sealed
+			}
+		}
+		shard := job.Bytes / job.Shards
+		again := (job.Traffic.StoreBytes - 3*job.Bytes) / shard
+		w.Logf("%d replicas were read again; moves: %v", again, job.Moves)
+		if lost == 0 || again < lost-written-1 {
+			w.Errorf("%d sealed replicas were lost, and %d read from the backup again", lost, again)
+		}
+		c.Run("verify")
+		for _, table := range open[:written] {
+			if got := c.Run("get", table, "later"); strings.TrimSpace(got) != "value" {
+				w.Errorf("%s has %q", table, got)
+			}
+			c.Run("delete", table, "later")
+		}
+		c.Holds(data, "")
+	})
+}
