@@ -57,6 +57,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Nodes that only looked slow](restore/false-slow-nodes.md)
 - [Moving less](restore/moving-less.md)
 - [Tracing moves, and a zone that ends late](restore/tracing-moves.md)
+- [Placing each replica once, when nodes and zones fail at the peak](restore/placing-once.md)
 - [Nodes that go away and come back](restore/absent-nodes.md)
 - [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)

@@ -55,7 +55,7 @@ It is a learner until then, and the old replica stays a member.
 
 A late replica also cut its log when it was filled, even if that held no command. Had it then come to lead, it could only have sent a snapshot. It now keeps such a log, as the other founders do.
 
-With whole processes on a simulated clock, 19 of a dead node's 20 sealed replicas came from the backup, where 3 of 13 had. In the model snapshots fell from 1% of all bytes to none, **and the job ended no sooner:** 211 to 222 s both times.
+With whole processes on a simulated clock, a dead node's 6 to 10 sealed replicas came from the backup, but for those that had been written to. Before, at most 2 of 9 had. In the model snapshots fell from 1% of all bytes to none, **and the job ended no sooner:** 211 to 222 s both times.
 Any gain is where snapshots are slow, as they were on the real processes: about 3 MB/s for each node, against 22 from the store.
 
 ## Moving less with no fault
