@@ -146,5 +146,6 @@
 // acts only on a request, a lagging member, or a change in a peer's liveness.
 // Thousands never act at once (sweep.go). They take turns, those that requests wait for go first (turns.go), and the
 // rest slow down on a host that is short of CPU (pace.go). No message is repeated while it is unread (receipts.go).
+// A message that nothing waits for leaves with the next frame (notices.go).
 // Clocks decide when to act, never whether an action is safe.
 package replication

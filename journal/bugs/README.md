@@ -45,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](both-recoveries-refuse-copy-before-split.md)
 - [A job blamed the disks when the processors were the limit](bottleneck-blames-the-disk.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](broken-replica-blocks-election.md)
+- [A campaign was repeated while it was still on its way](hello-repeats-a-campaign.md)
 - [A snapshot of one half erased a broken replica's copy of the other](broken-replica-erased-with-a-half.md)
 - [On a slow link, `load` wrote nothing, and with `--repeat-unknown` never ended](bulk-calls-on-a-slow-link.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)

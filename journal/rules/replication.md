@@ -46,6 +46,8 @@ Each rule is followed by the bugs that taught it.
   - [A zone's return held puts up for 7 s](../scale/taking-turns.md)
 - **The work that a fault causes must not grow because answers are slow.** Repeat nothing that is unread, and count waking a replica as work.
   - [An overload outlasted its cause](../scale/overload.md)
+  - [A fixed wait sent most requests of a busy cluster to the witnesses](../scale/small-requests.md#why-requests-were-slow-on-full-cores)
+  - [A campaign was repeated while it was still on its way](../bugs/hello-repeats-a-campaign.md)
 - **A shared flag can change between two readings.** The second must not rely on the first.
   - [A node crashed when three disks filled at the same moment](../bugs/full-leader-finds-no-successor.md)
 - **A replica may be behind, or go back.** What it has stored counts once it is witnessed, and what it applies next may be old.
