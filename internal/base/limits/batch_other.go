@@ -1,6 +1,0 @@
-//go:build !linux
-
-package limits
-
-// KeepThreadsInTurn does nothing but on Linux.
-func KeepThreadsInTurn() {}
