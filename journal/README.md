@@ -161,6 +161,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What 720 GB on a node broke](scale/full-density.md)
 - [A thousand nodes, three times in a row](scale/a-thousand-nodes.md)
 - [A restore on starved cores](scale/starved-cores.md)
+- [The leader before the first byte, and at a million shards](scale/before-the-first-byte.md)
 - [What a small request costs on one core](scale/small-requests.md)
 - [Thin disks, and files made on request](testing/thin-disks.md)
 
