@@ -33,7 +33,16 @@ func TestADeadNodesFinishedReplicasAreLoadedFromTheBackup(t *testing.T) {
 		time.Sleep(2 * time.Second) // their logs are cut
 		c.Nodes()[0].Kill()
 		w.Store.SetRate(6 << 20)
-		job := awaitSuccess(c, "job", 2*time.Minute)
+		time.Sleep(time.Second)
+		// A new replica is loaded a moment before it is promoted. Its bytes, a third of its shard's, still count then.
+		for last, began := jobNamed(c, "job"), time.Now(); !last.Ended() && time.Since(began) < time.Minute; time.Sleep(5 * time.Millisecond) {
+			job := jobNamed(c, "job")
+			if job.Moved == last.Moved && last.BytesDone-job.BytesDone > job.Bytes/job.Shards/4 {
+				w.Errorf("with no move, the job went back from %d bytes to %d", last.BytesDone, job.BytesDone)
+			}
+			last = job
+		}
+		job := awaitSuccess(c, "job", time.Minute)
 
 		var lost int64
 		for _, moves := range job.Moves {
