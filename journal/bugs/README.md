@@ -460,6 +460,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
 - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)
+- [A joiner that had just loaded reported no bytes](loaded-joiner-reports-no-bytes.md)
 - [Shards that served were listed as unavailable after a very large restart](reports-wait-behind-decisions.md)
 - [Many clients' large puts took a leader past its memory](requests-arrive-before-the-budget.md)
 - [Requests took more memory than was counted for them](requests-cost-more-than-was-counted.md)

@@ -69,9 +69,24 @@ The second pass is shared out on a forecast. A node gave late replicas away once
 | 0.6, and a giver must be behind by 10% of the time left, not 5% | 11.8% | 14.4% | 204.6 s; 214.7 s |
 | 0.85 and 10% | 11.3% | 13.9% | 204.9 s; 214.2 s |
 
+## On 45 real machines
+
+With the wait for zones and the bound, but before the rest of this entry, a job with those faults took **1.26 floors** of 162 s, and 1.06 with none. Each is one run, on machines that were a quarter idle.
+No replica moved for balance. The zone that lost two of its 15 nodes ended at 194 s, where its disks need 187. The one that was off ended at 203 s, and the third at 170.
+
+A log of each move showed a waste that no model had. 39 sealed replicas moved to idle nodes, and most takers seemed to stand still about 4 s later.
+
+| Cause | Change |
+|---|---|
+| Between its load and its promotion, a joiner reported that it had no bytes. Its node's progress over 3 s was then nothing, so it lost the replicas that it was loading, and their takers did the same | A joiner's bytes count from its load on |
+| A replica with under 10 MB of 215 left moved, 11 times, because at a speed of nothing any rest takes for ever | What is left is judged at the higher of the node's two speeds |
+
+Neither has been timed on real machines. By that log they concern 22 of the 78 moves to idle nodes, besides the moves back.
+
 ## What still sets the time
 
 - **Zones.** Each loads a whole copy. On 18 real machines, the six that ended 10 s after the rest were exactly one zone, which had most of the slow ones. No move can help that.
 - **The bound, in small zones.** A zone of five that loses a node needs 1.17 times the mean on each of the rest, so its slowest node keeps nearly a full share. On the real processes one such node ran alone for 14 to 86 s.
+  In `weak/fleet` on 12 nodes, the fast ones reached the bound and idled for the last 15 s of 65.
 - **Small shards.** A job waits for the merges of its small neighbours, which took 3 s there. The bound allows for the merges that are known, yet 4 to 8 replicas still moved for balance after them. We did not find why.
 - A shard whose first replacement has settled no longer names all its founders, so a second one is copied.
