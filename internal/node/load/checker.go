@@ -207,8 +207,8 @@ func (l *Loader) remind(r *replica, c *claim) {
 	for asked := 0; parallel.Sleep(l.ctx, rest.After(asked)); {
 		var stands, due bool
 		l.locked(func() {
-			stands = r.claim == c && !r.dropped && !r.taken && !r.sealed() && r.checker() != nil
-			due = stands && r.leads() && r.loaded() && r.record.ReadBack == nil
+			stands = r.claim == c && !r.dropped && !r.taken && !r.sealed()
+			due = stands && r.checker() != nil && r.leads() && r.loaded() && r.record.ReadBack == nil
 		})
 		if !stands {
 			return
