@@ -44,6 +44,9 @@ func (n *node) wouldReadBack(s *pb.Shard) (reads bool) {
 	return reads
 }
 
+// hangingShard keeps a waiting leader from having nothing to do.
+const hangingShard = 9
+
 // waitingLeader returns a leader all of whose files wait for the fingerprints of a follower that came first. They come
 // after release, unless that is told to fail the request.
 func waitingLeader(w *world, s *pb.Shard, leadersFault fault) (leader, checker *node, release func(fail bool)) {
@@ -66,8 +69,15 @@ func waitingLeader(w *world, s *pb.Shard, leadersFault fault) (leader, checker *
 	leader.Want(s, leader.id)
 	checker.load(s)
 	checker.awaitReadBack(s)
-	w.setFault(leadersFault)
-	leader.load(s)
+	w.setFault(func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
+		if name == fileName(100*hangingShard, 0) {
+			return hang(ctx, body), nil
+		} else if leadersFault == nil {
+			return nil, nil
+		}
+		return leadersFault(ctx, name, nth, body)
+	})
+	leader.load(s, w.shard(hangingShard, 1, 1, 1))
 	eventually(w.t, "the leader's download", func() (waits bool) {
 		leader.locked(func() { d := leader.replicas[s.Id].download; waits = d != nil && d.waits() })
 		return waits
@@ -75,29 +85,10 @@ func waitingLeader(w *world, s *pb.Shard, leadersFault fault) (leader, checker *
 	return leader, checker, func(fail bool) { fails <- fail }
 }
 
-// keepBusy keeps a node's job from idling, with another shard whose files hang.
-func keepBusy(w *world, others fault) (*pb.Shard, fault) {
-	return w.shard(9, 1, 1, 1), func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
-		if name == fileName(900, 0) {
-			return hang(ctx, body), nil
-		} else if others == nil {
-			return nil, nil
-		}
-		return others(ctx, name, nth, body)
-	}
-}
-
-func busyWaitingLeader(w *world, s *pb.Shard, leadersFault fault) (leader, checker *node, release func(fail bool)) {
-	other, fault := keepBusy(w, leadersFault)
-	leader, checker, release = waitingLeader(w, s, fault)
-	leader.Want(other, leader.id)
-	return leader, checker, release
-}
-
 func TestTheReplicaThatComesFirstHashesAndReadsBackForAll(t *testing.T) {
 	w := newWorld(t)
 	s := w.claimable(1)
-	leader, checker, release := busyWaitingLeader(w, s, nil)
+	leader, checker, release := waitingLeader(w, s, nil)
 	if state := leader.last(s.Id).State; state != pb.ReplicaReport_LOADING {
 		t.Fatalf("the leader is %v with files that nothing has checked", state)
 	}
@@ -122,7 +113,7 @@ func TestAFlippedBitInAFileThatWaitsIsCaught(t *testing.T) {
 	w := newWorld(t)
 	s := w.claimable(1)
 	var once sync.Once
-	leader, _, release := busyWaitingLeader(w, s, func(_ context.Context, _ string, _ int, body []byte) (r io.Reader, _ error) {
+	leader, _, release := waitingLeader(w, s, func(_ context.Context, _ string, _ int, body []byte) (r io.Reader, _ error) {
 		once.Do(func() {
 			body = bytes.Clone(body)
 			body[len(body)/2] ^= 1
@@ -146,12 +137,12 @@ func TestFilesStopWaitingForFingerprints(t *testing.T) {
 		"when a peer wants them": func(_ *world, s *pb.Shard, leader *node, _ func(bool)) {
 			leader.locked(func() { leader.replicas[s.Id].download.watches.Add(1) })
 		},
-		"when the node has nothing else to do": func(_ *world, _ *pb.Shard, leader *node, _ func(bool)) { leader.Drop(9) },
+		"when the node has nothing else to do": func(_ *world, _ *pb.Shard, leader *node, _ func(bool)) { leader.Drop(hangingShard) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			s := w.claimable(1)
-			leader, _, release := busyWaitingLeader(w, s, nil)
+			leader, _, release := waitingLeader(w, s, nil)
 			cause(w, s, leader, release)
 			if hashed := leader.loaded(s); hashed != 12 || leader.traffic().Retries != 0 {
 				t.Errorf("%d files were hashed, and %d fetched again", hashed, leader.traffic().Retries)
