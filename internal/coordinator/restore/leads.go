@@ -8,7 +8,8 @@ import (
 )
 
 // Each zone loads a whole copy, so one that is slow or has lost nodes ends last. But a shard's planned leader also hashes it
-// and reads it back, which takes most of the processor's time. Where processors are the limit, other zones take that over.
+// and reads it back, unless another replica claims it first, which none does for a small shard or beside a leader of an earlier
+// release. Where processors are the limit, other zones take the lead over.
 
 const (
 	// leadLag is the share by which a zone must end later than another for that one to lead in its place.
