@@ -28,7 +28,9 @@ Real processes ran too: 15 nodes with a fifth of a core each, of which one died 
 | Before | 286 to 296 s | 204 s | 18 to 28 s | 50% | 205 to 228 | 12% |
 | Now | 219 to 224 s | 169 s | 1 to 2 s | 14% | 0 | 0.1% |
 
-The wait is nearly all of that gain. The bound matters by itself where speeds differ more: with 18 nodes at 0.25 to 1.2 of the cap, the job took 187 s without it and 141 s with it, and moved 34 replicas for balance or none.
+With everything in this entry and all three faults, 150 modelled nodes take 1.37 floors, move 15%, load 0.6% twice and copy nothing (one seed).
+
+The wait is nearly all of the gain. The bound matters by itself where speeds differ more: with 18 nodes at 0.25 to 1.2 of the cap, the job took 187 s without it and 141 s with it, and moved 34 replicas for balance or none.
 
 On the real processes the job went from 184 to 113 s, moves from 107% to 30%, bytes loaded twice from 39% to 4%, and moves for balance from 127 to 8.
 

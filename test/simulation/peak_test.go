@@ -107,7 +107,7 @@ func (r *peakRun) strike() (led bool) {
 	const election, restart = 3, 3 // seconds
 	for i, name := range r.names {
 		switch n := r.world.nodes[name]; {
-		case r.at(r.nodesCut, 0) && i%3 == 0 && i/3*75 < r.peak.nodes, r.at(r.zoneCut, 0) && i%3 == 1:
+		case r.at(r.nodesCut, 0) && i%3 == 0 && i/3*75 < len(r.names), r.at(r.zoneCut, 0) && i%3 == 1:
 			r.cutPower(n)
 		case r.at(r.zoneCut, 20+restart*float64(1+i%5)/5) && i%3 == 1:
 			r.start(n)
