@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,9 +145,29 @@ func TestGatheringTakesBoundedMemoryAndGivesItBack(t *testing.T) {
 	if held := e.packs.gathered.Load(); held != mostGathered() {
 		t.Errorf("%d slots are gathered, want %d", held, mostGathered())
 	}
-	if check(t, pack.Close()); e.packs.gathered.Load() != before || e.packs.tails.bytes.Load() != 0 {
-		t.Errorf("a closed pack holds %d slots and %d bytes of tails", e.packs.gathered.Load()-before, e.packs.tails.bytes.Load())
+	if check(t, pack.Close()); e.packs.gathered.Load() != before {
+		t.Errorf("a closed pack holds %d slots", e.packs.gathered.Load()-before)
 	}
+}
+
+func TestOnlyPebbleReadsTheTailsOfAClosedPackAndNotForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &packStore{fs: vfs.Default}
+		s.tails.keep(1, tail{96, []byte("tail")})
+		s.tails.close(1)
+		x, got := extent{1, 50, 50}, make([]byte, 4)
+		pebble, _, err := s.ReadObject(t.Context(), x.name())
+		check(t, err)
+		if err := pebble.ReadAt(t.Context(), got, 46); err != nil || string(got) != "tail" {
+			t.Errorf("Pebble reads %q: %v", got, err)
+		}
+		if err := (extentReader{s, x}).ReadAt(t.Context(), got, 46); err == nil {
+			t.Error("a check has read the tail from memory")
+		}
+		if time.Sleep(2 * lingerTime); s.tails.bytes.Load() != 0 {
+			t.Error("the tail stays for good")
+		}
+	})
 }
 
 func TestAFailedWriteOfGatheredFilesFailsTheSync(t *testing.T) {

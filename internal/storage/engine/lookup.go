@@ -186,6 +186,9 @@ func (s *packStore) attached(x extent) *attachedReader {
 func (r *attachedReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
 	r.noteCached(cachedRead{offset, offset + int64(len(p))})
 	marked := noteRead(ctx)
+	if !marked && r.noting.Load() && offset >= 0 && offset+int64(len(p)) <= r.size && r.store.tails.read(r.pack, p, r.offset+offset, true) {
+		return nil
+	}
 	mayReadBefore := len(p) == objstorage.ReadBeforeForIndexAndFilter || offset == 0 && len(p) > objstorage.ReadBeforeForNewReader
 	if mayReadBefore && marked {
 		if unused := r.findDataEnd(ctx) - offset; unused > 0 && unused < int64(len(p)) {

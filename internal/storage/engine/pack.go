@@ -262,7 +262,7 @@ func (p *Pack) Close() (err error) {
 	p.account(p.size)
 	defer p.engine.janitor.wake()
 	for _, part := range p.parts {
-		p.engine.packs.tails.forgetAll(part.file.id)
+		p.engine.packs.tails.close(part.file.id)
 		err = errors.Join(err, p.engine.packs.release(part.file))
 	}
 	return err

@@ -253,7 +253,7 @@ func (s *packStore) checkPresent(file objstorage.ObjectMetadata) error {
 }
 
 func (s *packStore) readAt(id uint64, b []byte, offset int64) (int, error) {
-	if s.tails.read(id, b, offset) {
+	if s.tails.read(id, b, offset, false) {
 		return len(b), nil
 	}
 	file, reader, err := s.startRead(id)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 
@@ -17,6 +18,8 @@ const (
 	// the footer and the properties, which shortTail covers.
 	tailSize  = int64(objstorage.ReadBeforeForNewReader)
 	shortTail = 2 << 10
+	// A pack may be closed before Pebble has done that, so its tails stay for lingerTime.
+	lingerTime = 5 * time.Second
 )
 
 var tailBuffers = sync.Pool{New: func() any { return new([tailSize]byte) }}
@@ -27,13 +30,14 @@ func mostTailBytes() int64 {
 	return min(ample, limits.Memory()/memoryPerByte)
 }
 
-// tails keeps the last bytes of backup files that went past the page cache, for as long as their pack is open.
+// tails keeps the last bytes of backup files that went past the page cache, until soon after their pack is closed.
 // Otherwise each file would cost reads from the disk, one after another and each behind the disk's writes.
 type tails struct {
 	bytes atomic.Int64 // changed under mu
 
 	mu     sync.Mutex
 	byFile map[uint64][]tail // by the pack file's id; in order, and apart
+	closed map[uint64]bool   // those of its keys whose packs are closed
 	oldest []uint64          // the keys of byFile, in the order of their first tails
 }
 
@@ -72,7 +76,7 @@ func (ts *tails) keep(id uint64, t tail) {
 		ts.removeAll(ts.oldest[0])
 	}
 	if ts.byFile == nil {
-		ts.byFile = map[uint64][]tail{}
+		ts.byFile, ts.closed = map[uint64][]tail{}, map[uint64]bool{}
 	}
 	kept, known := ts.byFile[id]
 	if !known {
@@ -97,12 +101,19 @@ func (ts *tails) forget(id uint64, at, length int64) {
 	}
 }
 
-func (ts *tails) forgetAll(id uint64) {
+// close leaves a pack file's tails to Pebble for a while. Checks read the file itself from now on.
+func (ts *tails) close(id uint64) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if _, known := ts.byFile[id]; known {
-		ts.removeAll(id)
+	if _, known := ts.byFile[id]; !known {
+		return
 	}
+	ts.closed[id] = true
+	time.AfterFunc(lingerTime, func() {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		ts.removeAll(id)
+	})
 }
 
 // removeAll needs mu.
@@ -111,6 +122,7 @@ func (ts *tails) removeAll(id uint64) {
 		ts.release(t)
 	}
 	delete(ts.byFile, id)
+	delete(ts.closed, id)
 	ts.oldest = slices.DeleteFunc(ts.oldest, func(other uint64) bool { return other == id })
 }
 
@@ -119,8 +131,8 @@ func (ts *tails) release(t tail) {
 	t.release()
 }
 
-// read fills b and returns true, if one tail has all of it.
-func (ts *tails) read(id uint64, b []byte, at int64) bool {
+// read fills b and returns true, if one tail has all of it. evenIfClosed is for Pebble's own upkeep.
+func (ts *tails) read(id uint64, b []byte, at int64, evenIfClosed bool) bool {
 	if int64(len(b)) > tailSize || ts.bytes.Load() == 0 {
 		return false
 	}
@@ -128,7 +140,7 @@ func (ts *tails) read(id uint64, b []byte, at int64) bool {
 	defer ts.mu.Unlock()
 	kept := ts.byFile[id]
 	i := firstAfter(kept, at)
-	if i == len(kept) || at < kept[i].at || at+int64(len(b)) > kept[i].end() {
+	if i == len(kept) || at < kept[i].at || at+int64(len(b)) > kept[i].end() || ts.closed[id] && !evenIfClosed {
 		return false
 	}
 	t := kept[i]
