@@ -52,6 +52,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [One SHA-256 for three replicas](restore/one-sha-256.md)
 - [Which replica hashes and reads back](restore/who-checks.md)
 - [CPU on fast hardware: restores over HTTPS, verify and export](restore/fast-hardware.md)
+- [From the store's socket to the disk, on one core](restore/past-the-cache.md)
 - [The CPU of backups, points and encryption](restore/cpu-of-backups-and-points.md)
 - [Proving damage, and checking a store before a restore](restore/proving-damage.md)
 - [One rule for moving work](restore/one-scheduling-rule.md)
