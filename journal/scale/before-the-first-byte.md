@@ -68,4 +68,7 @@ Both runs had the faster manifest and the plan's overlapping writes, but not the
 The idle time is [as it was](starved-cores.md#why-thousand-begins-late): 2 MB cross the keepers' links of 0.2 MB/s before the large tables' shards can be written. The goal of 1.20 leaves 6 s for all of it.
 That needs shards to be written ahead of their tables, which cancels, damage and the nodes' checks of table ids all rule out today. It would gain under 0.2 s on ordinary links, so it was not built.
 
-One run of `many-shards --scale 0.3` on the starved machine, with the rest of 200 ms, was not verified: a shard had no leader at the last check. The whole cluster used eight times the leader's CPU, so that row waits for its nodes.
+## `many-shards`
+
+At scale 0.24 it took 10.4 s and was verified. The cluster used 14 cores and the leader 1.25, so that row waits for its nodes, and for 1.4 s of planning.
+An earlier run at scale 0.3, on the starved machine and with the rest of 200 ms, took 72 s and **was not verified**: a shard had no leader at the last check. That was not traced.
