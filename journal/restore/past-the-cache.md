@@ -17,7 +17,7 @@ The local figures below are from three nodes, each pinned to a core behind a tun
 |---|---|---|
 | Gathering | A replica that is not read back reads whole files straight into slots of 1 MiB, and writes each full slot directly | Writing such a GB takes about 0.3 CPU-s, where it took 1.2. A node's total fell from 6.15 to 5.67, side by side |
 | Tails | The last 32 KiB of those files stay in memory until Pebble has opened them | Reads from the disk fell from 3 to 6% of the bytes to 1 to 2% |
-| And they outlast the pack's closing by 5 s | A late replica is sealed before Pebble has looked | Real nodes had read 3.5 MB/s in the second pass. Not measured there since |
+| And they outlast the pack's closing by 5 s | A late replica is sealed before Pebble has looked | Real nodes had read 3.5 MB/s in the second pass. Locally, 330 reads a GB became 30 |
 | Recycling | A write through the cache first frees as many pages of an earlier pack. The latest keep a 32nd of the memory | Not measured apart. With gathering, clearing pages fell from 18% of all real samples to 1% |
 | Read-backs hold no request up | Unless no write has waited for the disk in 10 s | They had held a node to two requests, or 10 to 17 MB/s. With the next row, starved: 1.28 and 1.33 floors to 1.17 and 1.23 |
 | The node's own wait for a core is not the link's delay | And requests are cut to 5 ms only while the link's rate holds them | Starved: 2,770 and 2,910 requests a GB to 2,630 and 2,530. The files alone need 2,390 |
