@@ -36,11 +36,19 @@ func TestANodeThatHoldsItsOwnDownloadsUpGivesNoReplicaUp(t *testing.T) {
 }
 
 func TestAShortOutageOfTheStoreCostsFewSnapshots(t *testing.T) {
-	for seconds, want := range map[int]int{4: 0, 12: snapshotsBeside, 18: snapshotsAhead} {
+	for seconds, want := range map[int]int{3: 0, 12: snapshotsBeside, 18: snapshotsAhead} {
 		l, j := lateLoader(20)
 		j.silence = troubleAfter
 		if got := askers(l, seconds, func() {}); len(got) != want {
 			t.Errorf("after %d s, %d replicas ask for snapshots, want %d", seconds, len(got), want)
 		}
+	}
+}
+
+func TestANodeThatHasLongBeenCutOffGivesNewLateReplicasUpAtOnce(t *testing.T) {
+	l, j := lateLoader(3)
+	j.silence = time.Minute
+	if got := askers(l, 1, func() {}); len(got) != 3 {
+		t.Errorf("only the replicas %v ask for snapshots", got)
 	}
 }

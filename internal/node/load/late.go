@@ -170,9 +170,12 @@ func (l *Loader) noteSupply(j *job, now time.Time) {
 		s.moved, s.bytes = now, bytes
 	}
 	switch {
+	case j.cutOff(now) != nil: // which may have begun long before the node had a late replica
+		lasted := max(j.silence, now.Sub(cmp.Or(j.failures.errors.since, now)))
+		s.short = cmp.Or(s.short, now.Add(-lasted))
 	case now.Sub(s.moved) > troubleAfter:
 		s.short = cmp.Or(s.short, s.moved)
-	case j.cutOff(now) != nil || j.sparesStore():
+	case j.sparesStore():
 		s.short = cmp.Or(s.short, now)
 	default:
 		s.short = time.Time{}
