@@ -43,6 +43,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [How much a node has in flight](restore/download-pacing.md)
 - [Direct, shared or adaptive downloads](restore/shared-downloads.md)
 - [A source for each file](restore/file-sources.md)
+- [Who decides whether replicas share downloads](restore/who-decides-to-share.md)
 - [Keeping the disk's queue short](restore/disk-queue.md)
 - [Pacing on weak machines](restore/weak-machines.md)
 - [Pacing from just above the capacity](restore/pacing-from-above.md)

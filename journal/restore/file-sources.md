@@ -23,7 +23,7 @@ Three small rules complete it. A peer's claim is ignored if it reads the store a
 request to the store that is half a second old is given up once a peer has its file. And under a rate limit or `--source peers`, a node reads
 for a leader only in those two cases, since the limit is divided by the shards that each node leads.
 
-Whether to share is still each node's own trial, because sharing sends two thirds of the bytes between zones. A node that the store
+Whether to share was still each node's own trial ([now the leader's](who-decides-to-share.md)), because sharing sends two thirds of the bytes between zones. A node that the store
 fails shares at once. A node that gets under a fifth of its bytes from the store repeats the trial only once a minute, since the trial stops its copies.
 
 ## Results

@@ -28,7 +28,7 @@ total rises by 30%, it goes on sharing. On `store-bound` most nodes decided abou
 within three. Trials repeat at growing intervals. None is made near the end, while the store gives what the link is known
 to carry, or while requests spend most of their time on the local disk and CPU.
 
-The trial still decides whether a node shares. How it shares has since [changed](file-sources.md); this is the first design.
+The leader [now makes the trial](who-decides-to-share.md), for the whole job. How it shares has since [changed](file-sources.md); this is the first design.
 A copy is one HTTP request for all of a shard's missing files. The leader sends each file once it has checked it, and the
 follower checks it again. A copy takes nothing from the budget. Nothing is served after the seal, since by then every
 replica has everything.

@@ -23,6 +23,8 @@ Each rule is followed by the bugs that taught it.
   - [A restore hung on a shard whose appointed leader never began](../bugs/sleeping-under-a-leader-that-never-began.md)
   - [`status` said that nothing was wrong with a cluster that needed an operator](../bugs/status-missed-outcomes.md)
   - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
+- **What cannot be undone needs lasting evidence.** Judge a fact about the whole job once, from all its nodes, and count no time in which a node had no work or held itself up.
+  - [Sound nodes gave late replicas up to snapshots while the backup was readable](../bugs/late-replicas-given-up-needlessly.md)
 - **Reports describe different moments.** One that has yet to arrive is no bad news.
   - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](../bugs/reports-arrive-in-any-order.md)
   - [A rebuilt shard was called lost again for a moment](../bugs/rebuilt-shard-lost-again.md)
