@@ -218,8 +218,8 @@ func (w *Worker) gains(i int, to *Worker) bool {
 	}
 	// Of many free takers one always seems a little faster, and a long task would go from each to the next without end.
 	done := (1+SpeedError)*seconds(to.busy+t.Size, min(to.Speed, to.Usual)) + w.delay()
-	// The little that is left of a task may be only its check, and is not worth starting again. Its worker may seem to stand still meanwhile.
-	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, max(w.Speed, w.Usual)) > w.delay() && t.Left > 1)
+	// The little that is left of a task may be only its check, and is not worth starting again.
+	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, w.Speed) > w.delay() && t.Left > 1)
 }
 
 // farBehind reports whether w needs more than lagShare of a busy taker's time left to get to where that is now.

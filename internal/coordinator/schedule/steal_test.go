@@ -21,14 +21,14 @@ func TestALongTaskMovesOnlyToAWorkerThatIsClearlyFaster(t *testing.T) {
 	}
 }
 
-func TestATaskThatIsNearlyDoneStaysWithAWorkerThatPausesBriefly(t *testing.T) {
-	for left, moves := range map[float64]int{20: 0, 200: 1} {
+func TestATaskThatIsNearlyDoneStaysOnlyIfItsWorkerWillSoonFinishIt(t *testing.T) {
+	for speed, moves := range map[float64]int{100: 0, 1: 1} {
 		workers := []*Worker{
-			{Speed: 0, Usual: 100, Queue: []Task{{Size: 400, Left: left}}, Backlog: left},
+			{Speed: speed, Usual: 100, Queue: []Task{{Size: 400, Left: 20}}, Backlog: 20},
 			{Speed: 100, Usual: 100, Takes: true},
 		}
 		if got := slices.Collect(Moves(workers, func(Move) bool { return true })); len(got) != moves {
-			t.Errorf("with %v bytes left: %d moves", left, len(got))
+			t.Errorf("at %v bytes a second: %d moves", speed, len(got))
 		}
 	}
 }
