@@ -68,6 +68,8 @@ trial of a 29 s job copies 2.7% of the bytes, against 1.0% for the mended trials
 - **That an idle store does no harm.** On weak machines behind a full store, the last 23 s read nothing from it, while the slowest nodes served copies: 71 s, against 62 with the rule above.
 - **That it is always worth using.** Where the nodes can take twice the store's rate, reading it kept late replicas from faster snapshots: 52 s against 44 for a limit in mid-job, and 79 against 61 with large files.
 - **That every late replica can wait 5 s for the store.** A node that had been cut off all along waited again for each, which is our guess at why `thin-path/node` lost a second. Its whole time without the store now counts, and one run then took 1.04.
+- **That all the bytes left pay for a trial's connections.** Near a job's end a few unsealed shards need few connections, and late replicas hold most of the bytes, which no peer can send. Half of the runs of
+  `TestWork/restore-large` began a trial 6 s before their end. It gained nothing, and cut files into smaller pieces: 1,620 requests against 1,510. Only the bytes of unsealed shards count now.
 
 ## What remains
 

@@ -31,6 +31,7 @@ type Flow struct {
 	limit        int64          // the job's rate limit then
 	jobs         int            // how many were running then
 	jobsChanged  time.Time      // when that last changed
+	lateLeft     int64          // the part of Left that is in sealed shards
 	first        first
 	sharing      sharing
 
@@ -187,6 +188,9 @@ func (v *View) countPart(p loadPart, sign int64) {
 	f.Left, f.FilesLeft = f.Left+left, f.FilesLeft+sign*p.files
 	if p.first {
 		f.first.left, f.first.heard = f.first.left+left, v.Now
+	}
+	if p.sealed {
+		f.lateLeft += left
 	}
 	if p.secondPass {
 		f.SecondPassLeft += left

@@ -15,7 +15,7 @@ const (
 	sampleBytes               = 2 << 20
 
 	// A node shares up to sharedShards at once, and opening the connections for one takes about connectBytes.
-	// No trial is made whose connections would cost over connectShare of the bytes that are left.
+	// No trial is made whose connections would cost over connectShare of the bytes that could still be shared.
 	sharedShards = 10
 	connectBytes = 72 << 10
 	connectShare = 0.03
@@ -80,7 +80,7 @@ func (v *View) noteIntake(job uint64, n *Status, was, now *pb.Intake) {
 	sample := schedule.Sample{Time: length, Zones: s.zones}
 	// No peer has the files of a sealed shard.
 	shards := min(int64(f.Loading)*catalog.Copies, sharedShards*nodes)
-	if shards > 0 && float64(shards*connectBytes) <= connectShare*float64(f.Left) {
+	if shards > 0 && float64(shards*connectBytes) <= connectShare*float64(f.Left-f.lateLeft) {
 		sample.Left = f.Left / nodes
 	}
 	s.chooser.Tick(sample)
