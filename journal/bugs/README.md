@@ -263,6 +263,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)
 - [Sound nodes gave late replicas up to snapshots while the backup was readable](late-replicas-given-up-needlessly.md)
+- [Late replicas waited for a store that had all but stopped](late-replicas-wait-for-a-crawling-store.md)
 - [A start before a separate data volume was mounted set a sound disk aside](late-volume.md)
 - [`--as-of` gave a replaced cluster's point, after a second restore or one from a copy](later-restore-hides-an-overlap.md)
 - [A leader called a keeper without pause if its copy took nothing](leader-floods-a-keeper.md)

@@ -23,6 +23,7 @@ it has waited with an idle disk and processor, by its own clock. `schedule.Choos
 | A limit that lifts, or a false verdict | After 5, 15, 45 and 120 s the copies pause while the store is measured. Nodes go on reading their own parts, so that wastes nothing |
 | Sharing makes the nodes the limit | While the store is under 75% of its rate, and the gain was less than twofold, nodes with nothing to read also read files that peers have |
 | Late replicas of sealed shards | They ask for snapshots only after a twofold gain, which two trials found or which sets a zone apart |
+| A store that crawls after the last seal | No trial is possible. After 15 s under a tenth of the job's best rate, on most nodes, late replicas ask for snapshots for 30 s |
 | A new leader | Nodes keep their verdict until it decides. It takes the verdict from the first report, and checks it after 5 s |
 | In mid-upgrade | An older node ignores the order and makes its own trials, and is left out of the sums. Under an older leader, a newer node shares only when refused, so a store that limits only bandwidth may send up to three copies |
 
@@ -31,6 +32,7 @@ Passes can still be mixed, since a refused node, a thin zone and an older node e
 ## Measurements
 
 On 45 real machines the leader made no trial, and no bytes came from peers. The job took 1.06 floors, with 2 s from 90% of the machines to the last. That build had other changes too.
+Behind full stores they shared after 4 s, read 1.01 copies, and took 204 s against a floor of 173, with full cores.
 
 Lab rows ran side by side on a quiet machine of 32 cores, at a half to a fifth of their size. Cells are floors, for three runs in turn. The release's first run had a busy host.
 
@@ -43,6 +45,15 @@ Lab rows ran side by side on a quiet machine of 32 cores, at a half to a fifth o
 | `thin-path/zone` | 1.28, 1.059, 1.063 | 1.056, 1.050, 1.054 |
 | `thin-path/node` | 1.26, 1.080, 1.070 | 1.110, 1.104, 1.098, before the last fix below |
 | `even` | 1.173, 1.045, 1.036 | 1.026, 1.030, 1.030 |
+
+The two designs then ran in turn likewise, at half size, with all the fixes below:
+
+| Row | Trials, mended | The leader decides |
+|---|---|---|
+| `store-bound` | 1.130, 1.059, 1.102 | 1.061, 1.039, 1.048 |
+| `thin-path/zone` | 1.055, 1.051, 1.058 | 1.041, 1.052, 1.048 |
+| `thin-path/node` | 1.076, 1.053, 1.066 | 1.039, 1.047, 1.044 |
+| `even` | 1.041, 1.032, 1.040 | 1.029, 1.035, 1.037 |
 
 On that busy host the release took even `even` for a full store, and read 1.7 copies where three were free. The leader's one trial there copies 1.1 to 1.4% of the bytes.
 
@@ -67,7 +78,7 @@ trial of a 29 s job copies 2.7% of the bytes, against 1.0% for the mended trials
 - **That a pause stops copies at once.** Those in flight last 2 s. They counted as the store's, and a true verdict was reversed three times in one job.
 - **That an idle store does no harm.** On weak machines behind a full store, the last 23 s read nothing from it, while the slowest nodes served copies: 71 s, against 62 with the rule above.
 - **That it is always worth using.** Where the nodes can take twice the store's rate, reading it kept late replicas from faster snapshots: 52 s against 44 for a limit in mid-job, and 79 against 61 with large files.
-- **That every late replica can wait 5 s for the store.** A node that had been cut off all along waited again for each, which is our guess at why `thin-path/node` lost a second. Its whole time without the store now counts, and one run then took 1.04.
+- **That every late replica can wait 5 s for the store.** A node that had been cut off all along waited again for each, which is our guess at why `thin-path/node` lost a second. Its whole time without the store now counts.
 - **That all the bytes left pay for a trial's connections.** Near a job's end a few unsealed shards need few connections, and late replicas hold most of the bytes, which no peer can send. Half of the runs of
   `TestWork/restore-large` began a trial 6 s before their end. It gained nothing, and cut files into smaller pieces: 1,620 requests against 1,510. Only the bytes of unsealed shards count now.
 
@@ -75,4 +86,4 @@ trial of a 29 s job copies 2.7% of the bytes, against 1.0% for the mended trials
 
 - One node with a thin path, among many sound ones in its zone, no longer copies from its peers. Its work moves, like any slow node's.
 - Each job decides by itself. On full links, one job's trial can gain at another's expense, as a node's could.
-- A limit that appears after the last seal is not found, since no peer has files to copy then.
+- A limit that appears after the last seal is found only if it takes nine tenths of the rate, and [not always then](../bugs/late-replicas-wait-for-a-crawling-store.md).
