@@ -1,13 +1,17 @@
 package whole_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -65,6 +69,19 @@ func diskPercents(c *whole.Cluster) (percents []uint64) {
 		percents = append(percents, 100*usage.UsedBytes/usage.TotalBytes)
 	}
 	return percents
+}
+
+// watchDisks notes how full the fullest disk gets, until end is called. One reading can miss that, since a node whose disk has filled frees its reserve.
+func watchDisks(c *whole.Cluster) (end func() (percent uint64)) {
+	ctx, cancel := context.WithCancel(c.Context())
+	var most uint64
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for parallel.Sleep(ctx, 100*time.Millisecond) {
+			most = max(most, slices.Max(diskPercents(c)))
+		}
+	})
+	return func() uint64 { cancel(); watching.Wait(); return most }
 }
 
 // watchJob returns a job once it is as wanted or has ended, or else as it is after limit.

@@ -2,7 +2,6 @@ package whole_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -30,11 +29,12 @@ func TestAStandbyWithoutRoomForAPointOpensTheOneBefore(t *testing.T) {
 		s.addPoint()
 		s.Machines().Each((*whole.Machine).Kill)
 		watchJob(c, "standby", time.Minute, func(job *api.Job) bool { return job.State == api.JobPaused || job.Phase == "patch" })
+		fullest := watchDisks(c)
 		err := promoteWithin(c, 10*time.Second, "standby", "--now")
-		if err != nil {
-			err = fmt.Errorf("%w; a disk is at %d%%", err, slices.Max(diskPercents(c)))
+		if percent := fullest(); err != nil {
+			err = fmt.Errorf("%w; a disk was at %d%%", err, percent)
 		}
-		knownbug.Expect(w, "A standby can fill its disks with half a point, and then cannot be promoted", `has not ended.* in phase patch: .*a disk is at (9\d|100)%`, err)
+		knownbug.Expect(w, "A standby can fill its disks with half a point, and then cannot be promoted", `has not ended.* in phase patch: .*a disk was at (9\d|100)%`, err)
 		c.Run("get", "b", "key")
 	})
 }
