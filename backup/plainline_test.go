@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -58,6 +59,7 @@ func TestPlainLinesAreReadAsJSON(t *testing.T) {
 func FuzzPlainLine(f *testing.F) {
 	for _, line := range slices.Concat(writtenLines()) {
 		f.Add(line)
+		f.Add(bytes.Replace(line, []byte("/"), []byte(`\/`), 1))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
 		checkPlain(t, (*fileLine).readPlain, line)

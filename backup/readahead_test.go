@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"testing"
+	"testing/synctest"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
@@ -33,7 +35,25 @@ func TestReadingAheadFetchesEachPageOnceAndHidesNoLoss(t *testing.T) {
 	}
 	stop()
 	store.Remove(b.Pages()[len(b.Pages())-1])
-	if err := walk(); !errors.Is(err, backup.ErrInvalid) {
-		t.Errorf("a missing page gave %v", err)
+	tables, err := b.Tables(t.Context(), backup.Selection{})
+	if err != nil {
+		t.Fatal(err)
 	}
+	usual := b.Files(t.Context(), tables, func(int, backup.File) error { return nil })
+	if err := walk(); !errors.Is(err, backup.ErrInvalid) || err.Error() != fmt.Sprint(usual) {
+		t.Errorf("a missing page gave %v, and without reading ahead %v", err, usual)
+	}
+}
+
+func TestReadingAheadFetchesAPageBeforeItIsAskedFor(t *testing.T) {
+	store := &backuptest.Memory{}
+	b := backuptest.Write(t, store, map[string]map[string]string{"a": {"1": "x"}}, 1)
+	before := store.Gets()
+	synctest.Test(t, func(t *testing.T) {
+		_, stop := b.ReadAhead(t.Context())
+		defer stop()
+		if synctest.Wait(); store.Gets() != before+1 {
+			t.Errorf("%d pages were fetched", store.Gets()-before)
+		}
+	})
 }
