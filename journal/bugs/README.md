@@ -737,3 +737,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A summary listed 56 sound nodes as behind](summary-listed-56-nodes.md)
 - [With full cores, a job blamed its links or its clients](full-cores-were-blamed-on-clients.md)
 - [A node that slowed down kept its begun replicas for 30 s](a-slowed-node-kept-its-begun-replicas.md)
+- [A slow node kept all its work while a zone was off](a-slow-node-kept-its-work-while-a-zone-was-off.md)

@@ -89,7 +89,16 @@ func (r *Round) Follow(earlier []*pb.Command) {
 func (r *Round) boundFor(shards int) {
 	r.mean = meanReplicas(shards, len(r.Targets))
 	r.most = Most(r.mean, MaxSkew)
-	r.mostAtEnd = Most(r.meanAtEnd(shards), MaxSkew)
+	r.mostAtEnd = max(Most(r.meanAtEnd(shards), MaxSkew), min(r.most, r.shareWithoutOne()))
+}
+
+// shareWithoutOne is what each target would hold if the others took all the replicas of one. With less, a slow node would keep its work.
+func (r *Round) shareWithoutOne() int {
+	held, others := 0, max(1, len(r.Targets)-1)
+	for _, t := range r.Targets {
+		held += t.Replicas
+	}
+	return (held + others - 1) / others
 }
 
 // meanAtEnd is the mean if the absent nodes that still have a share return, and the others keep what is left on them.
