@@ -86,4 +86,4 @@ trial of a 29 s job copies 2.7% of the bytes, against 1.0% for the mended trials
 
 - One node with a thin path, among many sound ones in its zone, no longer copies from its peers. Its work moves, like any slow node's.
 - Each job decides by itself. On full links, one job's trial can gain at another's expense, as a node's could.
-- A limit that appears after the last seal is found only if it takes nine tenths of the rate, and [not always then](../bugs/late-replicas-wait-for-a-crawling-store.md).
+- A limit that appears after the last seal is found only if it takes nine tenths of the rate, and [not under a rate limit](../bugs/late-replicas-wait-for-a-crawling-store.md).

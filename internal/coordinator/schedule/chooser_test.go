@@ -117,6 +117,16 @@ func TestARateThatRoseByItselfDoesNotKeepAJobSharing(t *testing.T) {
 	}
 }
 
+func TestAStoreThatGetsFasterDuringATrialIsNoGain(t *testing.T) {
+	s := newSite(20e6, 2e6).run(2 * sampleTime)
+	for range leadFor {
+		s.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"": {Store: 8e6, Peers: 1e6, Time: time.Second}}, Left: 1e15})
+	}
+	if s.Order() != pb.Sharing_SHARING_OFF {
+		t.Errorf("%v although the store sent most of the added bytes", s.Order())
+	}
+}
+
 func TestANewLeaderKeepsAVerdictUntilItHasCheckedIt(t *testing.T) {
 	for store, want := range map[float64]bool{2e6: true, 100e6: false} {
 		s := newSite(20e6, store)
@@ -129,8 +139,10 @@ func TestANewLeaderKeepsAVerdictUntilItHasCheckedIt(t *testing.T) {
 
 func TestCopiesThatHadBegunDoNotCountAsTheStore(t *testing.T) {
 	s := newSite(20e6, 2e6).run(3 * time.Second)
-	for s.Order() != pb.Sharing_SHARING_PAUSED {
-		s.run(sampleTime)
+	for waited := time.Duration(0); s.Order() != pb.Sharing_SHARING_PAUSED; waited += sampleTime {
+		if s.run(sampleTime); waited > longestSharedWait {
+			t.Fatalf("the copies do not pause: the order is %v", s.Order())
+		}
 	}
 	for range 4 {
 		s.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"": {Store: 2e6, Peers: 4e6, Time: time.Second}}, Left: 1e15})

@@ -43,7 +43,7 @@ func (s *sharing) tick(t sample, limit pb.JobReport_Limit) {
 	if !t.Hungry && (s.ordered == pb.Sharing_SHARING_LOOSELY || s.ordered == pb.Sharing_SHARING_PAUSED && !ownLimit) {
 		s.unaided = true
 	}
-	if s.micros += t.Time.Microseconds(); t.Hungry && (limit == pb.JobReport_LINK || limit == pb.JobReport_STORE) {
+	if s.micros += t.Time.Microseconds(); (t.Hungry || t.AskedForAll) && (limit == pb.JobReport_LINK || limit == pb.JobReport_STORE) {
 		s.waitingMicros += t.Time.Microseconds()
 	}
 }
