@@ -1,6 +1,8 @@
 package whole_test
 
 import (
+	"bytes"
+	"os"
 	"testing"
 	"time"
 
@@ -34,6 +36,10 @@ func TestReplicasShareDownloadsOnlyBehindAFullStore(t *testing.T) {
 			time.Sleep(15 * time.Second)
 			c.Leader().Kill()
 			restore.Succeeds()
+			log, err := os.ReadFile(c.Leader().LogFile)
+			if w.Must(err); bytes.Contains(log, []byte("SHARING_OFF")) || !bytes.Contains(log, []byte("SHARING_ON")) {
+				w.Error("the new leader did not keep the verdict")
+			}
 			if read := float64(w.Store.Stats().Bytes) / size; read > 1.15 {
 				w.Errorf("the store sent %.2f copies", read)
 			}
