@@ -21,13 +21,14 @@ func TestALongTaskMovesOnlyToAWorkerThatIsClearlyFaster(t *testing.T) {
 	}
 }
 
+// Behind a long task that may not move, it seems to be due later than a taker could finish it.
 func TestATaskThatIsNearlyDoneStaysOnlyIfItsWorkerWillSoonFinishIt(t *testing.T) {
 	for speed, moves := range map[float64]int{100: 0, 1: 1} {
 		workers := []*Worker{
-			{Speed: speed, Usual: 100, Queue: []Task{{Size: 400, Left: 20}}, Backlog: 20},
+			{Speed: speed, Usual: 100, Queue: []Task{{Size: 4000, Left: 2000}, {Size: 400, Left: 20}}, Backlog: 2020},
 			{Speed: 100, Usual: 100, Takes: true},
 		}
-		if got := slices.Collect(Moves(workers, func(Move) bool { return true })); len(got) != moves {
+		if got := slices.Collect(Moves(workers, func(m Move) bool { return m.Task.Size == 400 })); len(got) != moves {
 			t.Errorf("at %v bytes a second: %d moves", speed, len(got))
 		}
 	}
