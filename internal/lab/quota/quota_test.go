@@ -54,9 +54,10 @@ func TestAProcessInDebtIsStoppedUntilTheHoldEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	await := func(stopped bool) {
+		began := time.Now() // a test that timed out would leave the process spinning
 		for stat, err := process.Stat(); (stat.State == "T") != stopped; stat, err = process.Stat() {
-			if time.Sleep(time.Millisecond); err != nil {
-				t.Fatal(err)
+			if time.Sleep(time.Millisecond); err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("the process is in state %s: %v", stat.State, err)
 			}
 		}
 	}
