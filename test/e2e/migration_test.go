@@ -130,7 +130,12 @@ func TestAnEmptyCoordinatorOfThisReleaseDoesNotHoldUpAClusterAtVersion4(t *testi
 		if tries == 20 {
 			t.Fatal("coordinator-1 is never elected")
 		}
+		// That release takes 1.5 s to notice a death, and ignores campaigns meanwhile. So coordinator-1 sleeps through that time.
+		o.must(o.processes().Pause("coordinator-1"))
+		time.Sleep(time.Second)
 		o.kill(leader)
+		time.Sleep(3 * time.Second)
+		o.must(o.processes().Resume("coordinator-1"))
 		_ = o.poll(10*time.Second, func() error { return unless(o.hasLogged("coordinator-1", refusal), "it has not been elected") })
 		o.restartWith(fifth.program, leader)
 		o.eventually(func() error {
