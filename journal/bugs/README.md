@@ -738,3 +738,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With full cores, a job blamed its links or its clients](full-cores-were-blamed-on-clients.md)
 - [A node that slowed down kept its begun replicas for 30 s](a-slowed-node-kept-its-begun-replicas.md)
 - [A slow node kept all its work while a zone was off](a-slow-node-kept-its-work-while-a-zone-was-off.md)
+- [The repair of an open table waited for a slow store](repair-waited-for-a-slow-store.md)

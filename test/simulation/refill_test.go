@@ -39,6 +39,25 @@ func TestAFinishedShardIsLoadedAgainOnlyIfItIsAsItWasSealed(t *testing.T) {
 	}
 }
 
+func TestAnOpenTablesRepairReadsTheBackupOnlyIfTheStoreIsNotTheLimit(t *testing.T) {
+	for limit, want := range map[pb.JobReport_Limit]bool{
+		pb.JobReport_DISK: true, pb.JobReport_PROCESSOR: true,
+		pb.JobReport_STORE: false, pb.JobReport_LINK: false, pb.JobReport_NONE: false,
+	} {
+		w := newWorld(t, 1, 6, 3)
+		for _, n := range w.nodes {
+			n.limit, n.speed = limit, 64<<10
+		}
+		job := w.submit("a", []int64{1 << 20, 1 << 20, 1 << 30})
+		w.until("the small tables open", func() bool { return job.TablesDone == 2 && !w.catalog.Reporting(job) })
+		s, round := slices.Collect(w.catalog.ShardsFrom(nil))[0], balance.NewRound(w.view)
+		round.Move(s, s.Replicas[0], round.Best(s, s.Replicas[0], func(*balance.Target) float64 { return 0 }), pb.Move_REPAIR)
+		if got := round.Commands[0].GetMove().FromBackup; got != want {
+			t.Errorf("with the limit %v, FromBackup is %v", limit, got)
+		}
+	}
+}
+
 func dropSecondTable(w *world, _ *pb.JobRecord) {
 	if err := w.change(api.ChangeTableRequest_ACTION_DROP, "a/0000001", ""); err != nil {
 		w.t.Fatal(err)

@@ -174,8 +174,10 @@ func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 
 // Move orders one of s's replicas to t.
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target, cause pb.Move_Cause) {
-	// Such a load goes ahead of the first pass, and no census is taken meanwhile. Once a shard has had all its copies, only repair is worth that.
-	loads := s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s) && (cause == pb.Move_REPAIR || s.HasLate() || !s.Published)
+	// Such a load goes ahead of the first pass, and no census is taken meanwhile. Once a shard has had all its copies, only repair is worth that,
+	// and only if the store is known to keep up, since an open table is short of a copy meanwhile.
+	repairs := cause == pb.Move_REPAIR && r.View.StoreKeepsUp(t.Name, s)
+	loads := s.State == pb.Shard_SEALED && r.View.MayLoad(t.Name, s) && (repairs || s.HasLate() || !s.Published)
 	move := &pb.Move{
 		At: catalog.At(s), Replica: from.Id, To: t.Name, FromBackup: loads,
 		Cause: cause, Loaded: max(0, s.StoredBytes-r.View.Left(s, from)),

@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -43,10 +44,19 @@ func (v *View) awaitsBackup(s *pb.Shard) bool {
 }
 
 // MayLoad reports whether a node should get a shard from its job's backup, and not from its leader, which sends it over one connection.
-// Under a rate limit that could take as long as the job. A node that finds the store to be the limit asks for a snapshot by itself.
+// Under a rate limit that could take as long as the job. A node that the store then fails asks for a snapshot by itself.
 func (v *View) MayLoad(node string, s *pb.Shard) bool {
 	job := v.Job(s.Job)
 	return v.Active(job) && job.RateLimit == 0 && v.Status(node).Jobs[s.Job].GetTrouble() == ""
+}
+
+// StoreKeepsUp reports whether a peer could not fill a node's replica of s much sooner than the backup: the node's own disk or
+// processor limits it, or it has lately loaded as much in a few seconds.
+func (v *View) StoreKeepsUp(node string, s *pb.Shard) bool {
+	n := v.Status(node)
+	limit := n.Jobs[s.Job].GetLimit()
+	speed, _ := n.Speed(s.Job, schedule.Recent)
+	return limit == pb.JobReport_DISK || limit == pb.JobReport_PROCESSOR || speed*schedule.Recent.Seconds() >= float64(s.StoredBytes)
 }
 
 // NeedsBackup reports whether a restore may yet read its backup: it runs, or was cancelled and has left late replicas.
