@@ -739,3 +739,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that slowed down kept its begun replicas for 30 s](a-slowed-node-kept-its-begun-replicas.md)
 - [A slow node kept all its work while a zone was off](a-slow-node-kept-its-work-while-a-zone-was-off.md)
 - [The repair of an open table waited for a slow store](repair-waited-for-a-slow-store.md)
+- [Each new leader began a restore's wait for a zone again](new-leader-restarts-the-wait-for-a-zone.md)
+- [`job first` did not end a table's wait for a zone](job-first-does-not-end-the-wait-for-a-zone.md)

@@ -34,7 +34,7 @@ The wait is nearly all of the gain. The bound matters by itself where speeds dif
 
 On the real processes the job went from 184 to 113 s, moves from 107% to 30%, bytes loaded twice from 39% to 4%, and moves for balance from 127 to 8.
 
-**The cost:** if a zone never returns, hidden tables open up to two minutes later.
+**The cost:** if a zone never returns, hidden tables open up to two minutes later. Only [a leader that saw the zone go](../bugs/new-leader-restarts-the-wait-for-a-zone.md) waits so long.
 
 **Wrong guess:** that the mean of the present nodes' own replicas would do for the bound. It is too high if one of the present zones has lost a node.
 

@@ -2,8 +2,10 @@ package balance
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -28,6 +30,7 @@ type grace struct {
 	jobs   Owners                   // that are not paused
 	spare  map[uint64]time.Duration // by job: how long it can wait at no cost
 	hidden map[uint64]time.Duration // the same for its first pass, which its hidden tables wait for
+	first  map[uint64]bool          // by unit: what wantedFirst has found
 }
 
 func (r *Round) newGrace() grace {
@@ -37,6 +40,7 @@ func (r *Round) newGrace() grace {
 		crowd = AbsenceTimeout
 	}
 	p := grace{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
+	p.first = map[uint64]bool{}
 	jobs := slices.DeleteFunc(r.View.Running(), (*pb.JobRecord).GetHeld)
 	p.jobs = NewOwners(jobs)
 	for _, job := range jobs {
@@ -55,13 +59,35 @@ func (r *Round) newGrace() grace {
 
 // forZone returns the wait for a replica of an unpublished shard whose whole zone has been away for so long. Giving the zone up throws
 // away what it has loaded, and all that moves must move back. So the wait is longer by the time that the job had run before.
-func (p grace) forZone(v *health.View, s *pb.Shard, away time.Duration) time.Duration {
+// Only a leader that saw the node go knows that time. Any other would begin the wait again.
+func (p grace) forZone(v *health.View, s *pb.Shard, node string) time.Duration {
 	job := v.Job(s.Job)
-	if job == nil || s.LoadOrder().Wanted() {
+	if job == nil || !v.Status(node).Met() || p.wantedFirst(v, job, s) {
 		return p.with(s)
 	}
-	ran := v.Now.Sub(time.UnixMilli(job.OpenedMs)) - away
+	ran := v.Now.Sub(time.UnixMilli(job.OpenedMs)) - v.Away(node)
 	return min(p.with(s)+max(0, ran), AbsenceTimeout)
+}
+
+// wantedFirst reports whether the operator has asked for a table that waits for s. A shard that was sealed by then keeps its old priority.
+func (p grace) wantedFirst(v *health.View, job *pb.JobRecord, s *pb.Shard) bool {
+	if s.LoadOrder().Wanted() || len(job.Ranks) == 0 {
+		return s.LoadOrder().Wanted()
+	}
+	wanted, known := p.first[s.UnitID()]
+	if known {
+		return wanted
+	}
+	var patterns []string
+	for _, rank := range job.Ranks {
+		patterns = append(patterns, rank.Patterns...)
+	}
+	globs, err := backup.CompileGlobs(patterns) // they compiled when they were given
+	for t := range v.TablesIn(s.UnitSpan()) {
+		wanted = wanted || err == nil && (globs.Match(t.Name) || globs.Match(strings.TrimPrefix(t.Name, job.Request.Prefix)))
+	}
+	p.first[s.UnitID()] = wanted
+	return wanted
 }
 
 // with returns the wait for a replica of s.

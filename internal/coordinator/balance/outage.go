@@ -36,8 +36,7 @@ func (b *Balancer) awaited(v *health.View, n *pb.NodeRecord) bool {
 // keptForZone reports whether a replica of an unpublished shard is waited for because its whole zone is away, or has just returned.
 func (b *Balancer) keptForZone(v *health.View, s *pb.Shard, replica *pb.Replica, p grace) bool {
 	_, awaited := b.awaitedZones[v.Node(replica.Node).Zone]
-	away := v.Away(replica.Node)
-	return awaited && away <= p.forZone(v, s, away) && !v.Unrecoverable(s, replica) && v.Node(replica.Node).State == pb.NodeRecord_ACTIVE
+	return awaited && v.Away(replica.Node) <= p.forZone(v, s, replica.Node) && !v.Unrecoverable(s, replica) && v.Node(replica.Node).State == pb.NodeRecord_ACTIVE
 }
 
 // stoppedByZone reports whether an unpublished shard does not serve, and may do so again when a zone returns. Repair would start it afresh.
