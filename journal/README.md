@@ -159,6 +159,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Measuring on many machines](scale/many-machines.md)
 - [The new pacer, early opening and the new leader on real machines](scale/real-machines-again.md)
 - [Fewer moves, turns at recovery and the new cut on real machines](scale/real-machines-third-time.md)
+- [A restore on real machines whose cores are full](scale/full-cores.md)
 - [Where the time goes, on real machines](scale/where-the-time-goes.md)
 - [Loading on one core](scale/one-core.md)
 - [What 720 GB on a node broke](scale/full-density.md)
