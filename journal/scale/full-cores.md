@@ -19,7 +19,7 @@ It brings the fault back closely: the release then took 2.2 floors and moved 63%
 
 ## Where the time goes, on 150 machines
 
-468 GB in 64,000 tables and 1.1 million files. Each column is one run, in this order, at 4e0fa4ed's code; the last two also had the first half of [a fix to repair](../bugs/repair-waited-for-a-slow-store.md).
+468 GB in 64,000 tables and 1.1 million files. Each column is one run, in this order, at 6711ee04's code; the last two also had the first half of [a fix to repair](../bugs/repair-waited-for-a-slow-store.md).
 
 | | Full | As they were | Full, with faults |
 |---|---|---|---|
@@ -48,7 +48,7 @@ A fast node cannot make up for a slow one, since its disk is at the cap. So what
 Slow nodes also [still check a third to a half](../restore/who-checks.md) of their first pass. A bare download was not timed on these machines.
 
 **The faults.** The leading coordinator lost power at 42 s, for 12 s; two nodes of one zone at 59 s, for good; and all of another zone at 87 s, for 20 s. The data was too large for the volume on which a power cut drops unsynced writes, so these were silent crashes, which lost nothing.
-The rate did not fall when the two nodes died, and no replica moved for balance. The zone that had been off ended last, as it must: every shard needs a copy there. Requests failed only where a shard had lost both a dead node and that zone, as far as their times show.
+The rate did not fall when the two nodes died, and no replica moved for balance. The zone that had been off ended last, as it must: every shard needs a copy there. One request failed as the two nodes died, and 155 while the zone was off or returning; a shard that had a replica on a dead node then had one of three.
 
 VERIFY
 
