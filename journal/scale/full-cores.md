@@ -50,7 +50,8 @@ Slow nodes also [still check a third to a half](../restore/who-checks.md) of the
 **The faults.** The leading coordinator lost power at 42 s, for 12 s; two nodes of one zone at 59 s, for good; and all of another zone at 87 s, for 20 s. The data was too large for the volume on which a power cut drops unsynced writes, so these were silent crashes, which lost nothing.
 The rate did not fall when the two nodes died, and no replica moved for balance. The zone that had been off ended last, as it must: every shard needs a copy there. One request failed as the two nodes died, and 155 while the zone was off or returning; a shard that had a replica on a dead node then had one of three.
 
-VERIFY
+After that run, `verify` passed on every replica of all 64,450 tables, and 4.5 million sampled keys equalled the seed. No answer was wrong in 1.47 million requests, and each of the clients' 186,529 keys then had its last acknowledged value, or a later one of unknown outcome.
+That `verify` took 521 s, where the disks allow about 165: most nodes had read everything by 380 s, and it waited for the slowest. The other runs had only the job's own read-back and the clients' checks.
 
 ## In turn with the release, on 45 machines
 
