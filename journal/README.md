@@ -227,4 +227,5 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What `import` can and cannot tell about a partial input](testing/what-import-cannot-see.md)
 - [Two changes to the fault tests' operator](testing/harness-after-the-cures.md)
 - [What the root cures cost](testing/cost-of-the-root-cures.md)
+- [The lab's rows after the work on full cores](testing/cost-of-the-work-on-full-cores.md)
 - [A model of weak machines, in the lab and in the simulation](testing/weak-fleet.md)
