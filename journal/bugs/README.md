@@ -741,3 +741,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The repair of an open table waited for a slow store](repair-waited-for-a-slow-store.md)
 - [Each new leader began a restore's wait for a zone again](new-leader-restarts-the-wait-for-a-zone.md)
 - [`job first` did not end a table's wait for a zone](job-first-does-not-end-the-wait-for-a-zone.md)
+- [With one thin path and a slow store, only the thin zone shares (open)](only-the-thin-zone-shares.md)
