@@ -75,6 +75,16 @@ type Sample struct {
 	OnlyLate bool
 }
 
+// without returns the sample less some zones, unless it has no others.
+func (s Sample) without(zones []string) Sample {
+	rest := maps.Clone(s.Zones)
+	maps.DeleteFunc(rest, func(zone string, _ Intake) bool { return slices.Contains(zones, zone) })
+	if len(rest) > 0 {
+		s.Zones = rest
+	}
+	return s
+}
+
 // rates are the bytes a second of the mean node: over all, in the slowest zone, and in the median one.
 type rates struct{ all, slowest, median float64 }
 
@@ -107,8 +117,9 @@ func (r rates) beats(other rates, thin []string) bool {
 type phase int
 
 const (
-	measuring phase = iota // the store alone
-	trying                 // copies as well
+	measuring  phase = iota // the store alone
+	trying                  // copies as well
+	tryingRest              // the thin zones have gained, which says nothing of the others yet
 	settled
 )
 
@@ -149,11 +160,12 @@ type Chooser struct {
 	spent    time.Duration // in the phase
 	halfIdle time.Duration // grows while the nodes mostly wait, and shrinks while they do not
 
-	alone  rates         // without copies
-	thin   []string      // the zones that were thin in every sample of those
-	tried  rates         // with copies, late in the last trial
-	lead   int           // of its samples for sharing over those against
-	fallen time.Duration // for which the rates have been well below that trial's
+	alone    rates         // without copies
+	thin     []string      // the zones that were thin in every sample of those
+	tried    rates         // with copies, late in the last trial
+	lead     int           // of its samples for sharing over those against
+	restLead int           // likewise, by the zones that are not thin
+	fallen   time.Duration // for which the rates have been well below that trial's
 
 	storeRate float64       // bytes a second to all the nodes, without copies
 	loose     time.Duration // what is left of looseTime
@@ -195,7 +207,7 @@ func (c *Chooser) order(sharing bool) pb.Sharing {
 		return pb.Sharing_SHARING_FULLY
 	case sharing:
 		return pb.Sharing_SHARING_ON
-	case c.phase == trying:
+	case c.phase == trying || c.phase == tryingRest:
 		return pb.Sharing_SHARING_TRIAL
 	}
 	return pb.Sharing_SHARING_OFF
@@ -221,7 +233,12 @@ func (c *Chooser) Tick(s Sample) {
 	case c.phase == measuring:
 		c.alone = rates{}
 	case c.phase == trying:
+		c.restLead += c.voteOfRest(s)
 		c.try(now, copied)
+	case c.phase == tryingRest:
+		c.restLead += c.voteOfRest(s)
+		c.tried = c.tried.then(now)
+		c.decideForRest()
 	default:
 		allShare := c.verdict.sharing && c.verdict.only == nil
 		if c.fallen += s.Time; allShare || !waits || !c.tried.beats(now, thin) {
@@ -251,18 +268,49 @@ func (c *Chooser) measure(now rates, thin []string) {
 
 // try weighs a sample of a trial, in which peers sent the mean node so many bytes a second.
 func (c *Chooser) try(now rates, copied float64) {
-	added, gains := now.all-c.alone.all, now.beats(c.alone, c.thin)
-	switch {
-	case gains && len(c.thin) > 0 && now.slowest > 2*plainGain*c.alone.slowest:
+	gains := now.beats(c.alone, c.thin)
+	if gains && len(c.thin) > 0 && now.slowest > 2*plainGain*c.alone.slowest {
 		c.lead += 2 // shards that are sealed meanwhile leave the zone late replicas
-	case gains && copied > added/2: // otherwise it is the store that has got faster
-		c.lead++
-	case gains || copied >= tellingShare*now.all && added < addedShare*copied || now.all < lossShare*c.alone.all:
-		c.lead--
+	} else {
+		c.lead += vote(gains, c.alone.all, now.all, copied)
 	}
-	if c.tried = c.tried.then(now); c.lead >= leadFor || c.lead <= -leadAgainst || c.spent >= longestTrial {
+	c.tried = c.tried.then(now)
+	if c.isOver(c.lead) {
 		c.decide()
 	}
+}
+
+// voteOfRest weighs a sample of a trial for the zones that are not thin.
+func (c *Chooser) voteOfRest(s Sample) int {
+	rest, r, _ := s.without(c.thin).sum()
+	return vote(r.all > shareGain*c.alone.median, c.alone.median, r.all, float64(rest.Peers)/rest.Time.Seconds())
+}
+
+// decideForRest ends the trial once the zones that are not thin have had their say. All share if those gain too.
+func (c *Chooser) decideForRest() {
+	if !c.isOver(c.restLead) {
+		return
+	}
+	if c.restLead > 0 {
+		c.verdict.only, c.wait = nil, firstSharedWait
+	}
+	c.phase, c.spent = settled, 0
+}
+
+// vote returns 1 if a sample speaks for sharing, -1 if it speaks against, and 0 if it says nothing.
+func vote(gains bool, alone, now, copied float64) int {
+	added := now - alone
+	switch {
+	case gains && copied > added/2: // otherwise it is the store that has got faster
+		return 1
+	case gains || copied >= tellingShare*now && added < addedShare*copied || now < lossShare*alone:
+		return -1
+	}
+	return 0
+}
+
+func (c *Chooser) isOver(lead int) bool {
+	return lead >= leadFor || lead <= -leadAgainst || c.spent >= longestTrial
 }
 
 func (c *Chooser) decide() {
@@ -281,5 +329,11 @@ func (c *Chooser) decide() {
 	if v.sharing != c.verdict.sharing {
 		c.wait = 0
 	}
-	c.verdict, c.wait, c.phase, c.spent = v, min(max(waitGrowth*c.wait, first), longest), settled, 0
+	c.verdict, c.wait = v, min(max(waitGrowth*c.wait, first), longest)
+	if v.only == nil {
+		c.phase, c.spent = settled, 0
+		return
+	}
+	c.phase = tryingRest
+	c.decideForRest()
 }

@@ -109,6 +109,21 @@ func TestOnlyTheZoneWithAThinPathShares(t *testing.T) {
 	}
 }
 
+// The thin zone gains at once, and the others would only a moment later.
+func TestAllZonesShareIfOneIsThinAndTheOthersAreLimitedToo(t *testing.T) {
+	s := newSite(100e6, 10e6)
+	s.thinPath = 1.5e6
+	s.run(2 * sampleTime)
+	limited := Intake{Store: 10e6, Time: time.Second, Waiting: time.Second}
+	copying := Intake{Store: 1.5e6, Peers: 8.5e6, Time: time.Second, Waiting: time.Second}
+	for range 2 {
+		s.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"a": limited, "b": limited, "c": copying}, Left: 1e15})
+	}
+	if s.run(2 * time.Second); !s.OrderIn("a").HasVerdict() || !s.OrderIn("c").HasVerdict() {
+		t.Errorf("zone c has %v, and zone a has %v", s.OrderIn("c"), s.OrderIn("a"))
+	}
+}
+
 func TestARateThatRoseByItselfDoesNotKeepAJobSharing(t *testing.T) {
 	s := newSite(10e6, 100e6).run(2 * sampleTime)
 	s.node = 40e6 // the tiny files are done
