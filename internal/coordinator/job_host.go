@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -106,18 +107,33 @@ func (j jobLeader) CheckKeysAgree(ctx context.Context) error { return j.l.checkK
 
 func (j jobLeader) Locks(ctx context.Context) []*pb.CoordinatorLock { return j.l.locks(ctx) }
 
-func (j jobLeader) StorePaths(url string) jobs.StorePaths { return pathsTo{j.l, url} }
-
-// pathsTo is the leader's storePaths for one URL.
-type pathsTo struct {
-	l   *leader
-	url string
+func (j jobLeader) StorePaths(url string) jobs.StorePaths {
+	return j.PathsToBackup([]string{url}, nil, "")
 }
 
-func (p pathsTo) Try() { p.l.tryStorePaths(p.url, nil) }
+func (j jobLeader) PathsToBackup(urls []string, digest []byte, point string) jobs.StorePaths {
+	return pathsTo{j.l, urls, backupRoot{digest, point}}
+}
+
+// pathsTo is the leader's storePaths for one backup.
+type pathsTo struct {
+	l    *leader
+	urls []string
+	root backupRoot
+}
+
+func (p pathsTo) Try() {
+	for _, url := range p.urls {
+		p.l.tryStorePaths(url, p.root)
+	}
+}
 
 func (p pathsTo) Suspect(node string, uploadBytes int64) {
-	p.l.storePaths.suspectUploads(node, p.url, uploadBytes)
+	for _, url := range p.urls {
+		p.l.storePaths.add(node, &pb.SuspectedStore{Url: url, Digest: p.root.digest, Point: p.root.point, UploadBytes: uploadBytes}, time.Now())
+	}
 }
 
-func (p pathsTo) Broken() []string { return p.l.storePaths.brokenTo(p.url) }
+func (p pathsTo) Broken() []string { return p.l.storePaths.brokenTo(p.urls) }
+
+func (p pathsTo) RequireOfLeaders() (release func()) { return p.l.storePaths.requireOfLeaders(p.urls) }

@@ -26,6 +26,10 @@ const (
 	neededStoresEvery = time.Minute
 	// storePathRetention ends the tests of a path that no job has needed for that long.
 	storePathRetention = time.Hour
+	// requirementLinger is how long leads stay away from a node after the last comparison, since another often follows.
+	requirementLinger = time.Minute
+	// pointTestVersion is the first cluster version in which every node's timed test looks for the root of a recovery point.
+	pointTestVersion = 7
 )
 
 // storePaths holds the paths from nodes to stores that a job suspects of being broken. A job soon stops using such a
@@ -35,10 +39,23 @@ const (
 type storePaths struct {
 	mu    sync.Mutex
 	byURL map[string]*suspectedStore
+	// required has, by URL, the stores that shards' leaders must be able to read.
+	required map[string]*requirement
+}
+
+type requirement struct {
+	users    int
+	released time.Time
+}
+
+// A backupRoot says what a test of a path is to read. It is zero for a backup that is being written.
+type backupRoot struct {
+	digest []byte
+	point  string // empty outside a repository
 }
 
 type suspectedStore struct {
-	digest []byte // of the backup there, or nil while it is being written
+	root   backupRoot
 	needed time.Time
 	// causes has each suspected node, with why it last failed a test that a reference node passed, or "".
 	causes map[string]string
@@ -52,13 +69,8 @@ type suspectedStore struct {
 }
 
 // suspect notes that a node may be unable to reach a store.
-func (p *storePaths) suspect(node, url string, digest []byte) {
-	p.add(node, &pb.SuspectedStore{Url: url, Digest: digest}, time.Now())
-}
-
-// suspectUploads is suspect for a backup. The node may fail only with uploads of a certain size.
-func (p *storePaths) suspectUploads(node, url string, size int64) {
-	p.add(node, &pb.SuspectedStore{Url: url, UploadBytes: size}, time.Now())
+func (p *storePaths) suspect(node, url string, root backupRoot) {
+	p.add(node, &pb.SuspectedStore{Url: url, Digest: root.digest, Point: root.point}, time.Now())
 }
 
 // inherit takes over the entries that a node has kept from its last session.
@@ -80,7 +92,7 @@ func (p *storePaths) add(node string, entry *pb.SuspectedStore, needed time.Time
 		p.byURL[entry.Url] = s
 	}
 	if !needed.Before(s.needed) {
-		s.digest, s.needed = entry.Digest, needed
+		s.root, s.needed = backupRoot{entry.Digest, entry.Point}, needed
 	}
 	if _, known := s.causes[node]; !known {
 		s.causes[node], s.refused[node] = entry.Cause, 0
@@ -94,7 +106,9 @@ func (p *storePaths) of(node string) (entries []*pb.SuspectedStore) {
 	defer p.mu.Unlock()
 	for url, s := range p.byURL {
 		if cause, suspected := s.causes[node]; suspected {
-			entries = append(entries, &pb.SuspectedStore{Url: url, Digest: s.digest, NeededUnixMs: s.needed.UnixMilli(), Cause: cause, UploadBytes: s.refused[node]})
+			entries = append(entries, &pb.SuspectedStore{
+				Url: url, Digest: s.root.digest, Point: s.root.point, NeededUnixMs: s.needed.UnixMilli(), Cause: cause, UploadBytes: s.refused[node],
+			})
 		}
 	}
 	return entries
@@ -111,16 +125,46 @@ func (p *storePaths) broken() map[string]string {
 	return causes
 }
 
-// brokenTo returns the nodes that failed their last test of one store, if it works.
-func (p *storePaths) brokenTo(url string) (nodes []string) {
+// brokenTo returns the nodes that failed their last test of any of some stores that work.
+func (p *storePaths) brokenTo(urls []string) (nodes []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.byURL[url]; s != nil {
-		for node := range s.broken {
-			nodes = append(nodes, node)
+	for _, url := range urls {
+		if s := p.byURL[url]; s != nil {
+			for node := range s.broken {
+				nodes = append(nodes, node)
+			}
 		}
 	}
 	return nodes
+}
+
+// requireOfLeaders adds some stores to those that requiredURLs returns, until a while after release is called.
+func (p *storePaths) requireOfLeaders(urls []string) (release func()) {
+	count := func(change int) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.required == nil {
+			p.required = map[string]*requirement{}
+		}
+		for _, url := range urls {
+			if p.required[url] == nil {
+				p.required[url] = new(requirement)
+			}
+			p.required[url].users += change
+			p.required[url].released = time.Now()
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// requiredURLs returns the stores that shards' leaders must be able to read, and forgets those that they no longer must.
+func (p *storePaths) requiredURLs() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.required, func(_ string, r *requirement) bool { return r.users == 0 && time.Since(r.released) > requirementLinger })
+	return slices.Collect(maps.Keys(p.required))
 }
 
 func (s *suspectedStore) broken(yield func(node, cause string) bool) {
@@ -183,6 +227,20 @@ func (l *leader) watchStorePaths() {
 		}
 		l.suspectReportedPaths()
 		l.testSuspectedPaths()
+		l.noteCutFromStore()
+	}
+}
+
+// noteCutFromStore tells the view which nodes cannot read a store that leaders must.
+func (l *leader) noteCutFromStore() {
+	cut := map[string]bool{}
+	for _, node := range l.storePaths.brokenTo(l.storePaths.requiredURLs()) {
+		cut[node] = true
+	}
+	var same bool
+	l.read(func() { same = maps.Equal(cut, l.view.CutFromStore) })
+	if !same {
+		l.change(func() { l.view.CutFromStore = cut })
 	}
 }
 
@@ -200,10 +258,10 @@ func (l *leader) testSuspectedPaths() {
 			continue
 		}
 		s.testing = true
-		digest, suspects, refused := s.digest, maps.Clone(s.causes), maps.Clone(s.refused)
+		root, suspects, refused := s.root, maps.Clone(s.causes), maps.Clone(s.refused)
 		l.spawn(func() {
 			round := s.test(suspects, refused, func(suspects map[string]string, size int64) storeRound {
-				return l.testStorePaths(url, digest, suspects, size)
+				return l.testStorePaths(url, root, suspects, size)
 			})
 			p.mu.Lock()
 			defer p.mu.Unlock()
@@ -216,17 +274,19 @@ func (l *leader) testSuspectedPaths() {
 
 // tryNeededStores has every node try the stores of the running jobs, and does not wait.
 func (l *leader) tryNeededStores() {
-	digests := map[string][]byte{}
+	roots := map[string]backupRoot{}
 	l.read(func() {
-		for _, job := range l.view.Running() {
-			digests[job.URLs()[0]] = job.Digest
+		for _, job := range slices.Concat(l.view.Running(), l.view.RunningStandbys()) {
+			if job.Digest != nil { // a standby has none before its first point
+				roots[job.URLs()[0]] = backupRoot{job.Digest, job.Point}
+			}
 		}
 		for _, job := range l.view.RunningBackups() {
-			digests[job.Backup.Request.Url] = nil
+			roots[job.Backup.Request.Url] = backupRoot{}
 		}
 	})
-	for url, digest := range digests {
-		l.tryStorePaths(url, digest)
+	for url, root := range roots {
+		l.tryStorePaths(url, root)
 	}
 }
 
@@ -236,18 +296,28 @@ func (l *leader) suspectReportedPaths() {
 	for _, job := range l.view.Running() {
 		for node := range l.sessions {
 			if l.view.Status(node).Jobs[job.Number].GetStoreError() != "" {
-				l.storePaths.suspect(node, job.URLs()[0], job.Digest)
+				l.storePaths.suspect(node, job.URLs()[0], backupRoot{job.Digest, job.Point})
 			}
 		}
 	}
 }
 
+// pathTest returns the order for a test of a node's path to a store.
+func (l *leader) pathTest(url string, root backupRoot, timeout time.Duration) *pb.Probe {
+	order := &pb.Probe{Url: url, Digest: root.digest, Point: root.point}
+	if root.point == "" || l.versions.InUse() >= pointTestVersion {
+		order.TimeoutMs = timeout.Milliseconds()
+	}
+	return order
+}
+
 // testStorePaths tests the live suspects, once a reference node has shown that the store works and how fast.
 // suspects is as suspectedStore.causes.
-func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]string, uploadBytes int64) storeRound {
+func (l *leader) testStorePaths(url string, root backupRoot, suspects map[string]string, uploadBytes int64) storeRound {
 	// try returns the result of each node that kept its session for long enough to give one.
 	try := func(timeout time.Duration, nodes ...string) map[string]string {
-		order := &pb.Probe{Url: url, Digest: digest, TimeoutMs: timeout.Milliseconds(), UploadBytes: uploadBytes}
+		order := l.pathTest(url, root, timeout)
+		order.UploadBytes = uploadBytes
 		p := newSurvey(order, func(node string) bool { return slices.Contains(nodes, node) })
 		_, _ = l.runSurvey(l.ctx, p) // its error only sums up the answers
 		results := map[string]string{}

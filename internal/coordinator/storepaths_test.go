@@ -20,8 +20,8 @@ func TestABrokenStorePathIsForgottenOnlyOnceItHasPassed(t *testing.T) {
 	record := func(round storeRound) { paths.byURL[url].record(round) }
 	silent := map[string]string{"a": "no answer"}
 
-	paths.suspect("a", url, []byte("digest"))
-	paths.suspect("b", url, []byte("digest"))
+	paths.suspect("a", url, backupRoot{[]byte("digest"), "point"})
+	paths.suspect("b", url, backupRoot{[]byte("digest"), "point"})
 	record(storeRound{results: silent})
 	want("with b absent", 2, silent)
 
@@ -31,7 +31,7 @@ func TestABrokenStorePathIsForgottenOnlyOnceItHasPassed(t *testing.T) {
 		paths.inherit(node, old.of(node))
 	}
 	want("under a new leader", 2, silent)
-	if s := paths.byURL[url]; string(s.digest) != "digest" || s.needed.UnixMilli() != old.byURL[url].needed.UnixMilli() {
+	if s := paths.byURL[url]; string(s.root.digest) != "digest" || s.root.point != "point" || s.needed.UnixMilli() != old.byURL[url].needed.UnixMilli() {
 		t.Errorf("the new leader has %+v", s)
 	}
 	record(storeRound{})

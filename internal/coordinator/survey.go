@@ -90,7 +90,7 @@ func (l *leader) suspectLaggards(p *survey, end func()) {
 	suspect := func() {
 		end()
 		for _, node := range slices.AppendSeq(slices.Collect(maps.Keys(p.waiting)), maps.Keys(p.errors)) {
-			l.storePaths.suspect(node, p.order.Url, p.order.Digest)
+			l.storePaths.suspect(node, p.order.Url, backupRoot{p.order.Digest, p.order.Point})
 		}
 	}
 	time.AfterFunc(minorityTimeout, func() { l.detach(suspect) })
@@ -98,8 +98,8 @@ func (l *leader) suspectLaggards(p *survey, end func()) {
 
 // tryStorePaths has every node try a store, with no digest for a backup that is being written, and does not wait. Its copies
 // alone would not show a broken path, since a node may lose them to faster ones before it counts as stalled.
-func (l *leader) tryStorePaths(url string, digest []byte) {
-	p := newSurvey(&pb.Probe{Url: url, Digest: digest, TimeoutMs: baseStoreTestTimeout.Milliseconds()}, func(string) bool { return true })
+func (l *leader) tryStorePaths(url string, root backupRoot) {
+	p := newSurvey(l.pathTest(url, root, baseStoreTestTimeout), func(string) bool { return true })
 	l.suspectLaggards(p, l.beginSurvey(p))
 }
 

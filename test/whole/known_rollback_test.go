@@ -55,17 +55,6 @@ func TestARollbackNeedsNoRoomOnANodeWithoutItsTables(t *testing.T) {
 	})
 }
 
-func TestARollbackGoesOnThoughALeaderCannotReachTheStore(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		url := grid{1, 3}.damaged(c, plainValues(10), plainValues(1))
-		leader := c.Machine(listShards(c)[0].Leader)
-		defer w.Network.Partition([]*whole.Host{leader.Host}, []*whole.Host{w.Store.Host})()
-		c.Run("restore", url, "--replace", "--key-prefix", "k001", "--id", "back", "--detach")
-		knownbug.Expect(w, "One node that cannot reach the store can stop a rollback, and `diff`", "(running|paused) in phase compare", unlessSucceeds(c, "back", 2*time.Minute))
-	})
-}
-
 // inSlowSwitch submits a rollback over slow links, and returns once it has begun to write its changes.
 func inSlowSwitch(c *whole.Cluster, url string, rate int64) {
 	c.Helper()

@@ -39,20 +39,6 @@ func TestAStandbyWithoutRoomForAPointOpensTheOneBefore(t *testing.T) {
 	})
 }
 
-func TestAStandbyComparesAPointThoughALeaderCannotReachTheStore(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		s, c := follow(w)
-		leader := c.Machine(listShards(c)[0].Leader)
-		defer w.Network.Partition([]*whole.Host{leader.Host}, []*whole.Host{w.Store.Host})()
-		s.put("a", "key", "changed")
-		s.Run("freeze")
-		s.addPoint("--full") // which lists no changes
-		err := promoteWithin(c, 2*time.Minute, "standby")
-		knownbug.Expect(w, "One node that cannot reach the store can stop a standby", `has not ended.*cannot be compared with the point`, err)
-		holds(c, "", s.now)
-	})
-}
-
 func TestAFailbackIsPromotedBesideAStuckDisk(t *testing.T) {
 	if !whole.SlowDisks {
 		t.Skip("needs the flags of slowdisks.sh")

@@ -80,6 +80,8 @@ type Nodes interface {
 	Locks(ctx context.Context) []*pb.CoordinatorLock
 	// StorePaths returns the tests of the nodes' paths to the store of a backup that is being written.
 	StorePaths(url string) StorePaths
+	// PathsToBackup is StorePaths for a backup that is being read, at any of its URLs. point is empty outside a repository.
+	PathsToBackup(urls []string, digest []byte, point string) StorePaths
 }
 
 // StorePaths finds out which nodes cannot use one store. No method waits.
@@ -90,6 +92,8 @@ type StorePaths interface {
 	Suspect(node string, uploadBytes int64)
 	// Broken returns the nodes that failed their last test.
 	Broken() []string
+	// RequireOfLeaders keeps those nodes from leading shards, until a while after release is called.
+	RequireOfLeaders() (release func())
 }
 
 // Get returns what look finds in the view, as in [Catalog.Read].

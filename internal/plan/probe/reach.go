@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // trialName is beside the folders of a backup's files, and so under the same policies.
@@ -27,7 +28,7 @@ func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, 
 		return err
 	}
 	defer store.Close()
-	_, err = backup.ReadDigest(ctx, objstore.Retrying(store))
+	_, err = backup.ReadDigest(ctx, repository.Held(objstore.Retrying(store), order.Point))
 	unwritten := errors.Is(err, backup.ErrInvalid) || errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 	if len(order.Digest) == 0 && (err == nil || unwritten) {
 		err = objstore.Retrying(store).TryUpload(ctx, trialName, order.UploadBytes)

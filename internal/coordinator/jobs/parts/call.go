@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,11 +16,16 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 )
 
-// lateReply is far longer than a part takes on a node that is well.
-const lateReply = 30 * time.Second
+const (
+	// After slowReply, a node's path to the store is tested.
+	slowReply = 3 * time.Second
+	// lateReply is far longer than a part takes on a node that is well.
+	lateReply = 30 * time.Second
+)
 
 var (
 	errNoLeader = errors.New("its shard has no leader")
+	errNoStore  = errors.New("it cannot reach the store")
 	errDeposed  = errors.New("it does not answer, and no longer leads the shard")
 )
 
@@ -105,14 +111,14 @@ func (c *call[Request, Reply]) sendAll(stream grpc.BidiStreamingClient[Request, 
 
 // receive returns the first piece's next reply or failure. If the work is in any order, that of another call may come instead.
 //
-// A node whose disk hangs still answers on the network, but loses the lead of its shards. So the call is given up if the reply
-// is late and another node leads.
+// A node whose disk hangs, or that cannot reach the store, still answers on the network, but loses the lead of its shards. So the
+// call is given up once another node leads, if the reply is late or the path is known to be broken.
 func (r *run[Request, Reply]) receive(first *piece[Request, Reply]) (*piece[Request, Reply], *Reply, error) {
 	c, key := first.call, keys.Encode(first.Table, first.Want.Start)
 	if c == nil {
 		return first, nil, errNoLeader
 	}
-	for late := time.After(lateReply); ; {
+	for began, slow := time.Now(), time.After(slowReply); ; {
 		var answered parallel.Signal
 		if r.AnyOrder {
 			for _, other := range r.calls { // in a random order, so that none starves
@@ -129,12 +135,27 @@ func (r *run[Request, Reply]) receive(first *piece[Request, Reply]) (*piece[Requ
 			}
 			return first, reply, nil
 		case <-answered:
-		case <-late:
-			if late = time.After(time.Second); first.Table != 0 && r.ledByAnother(key, c.node) {
+		case <-slow:
+			slow = time.After(slowReply)
+			switch cut := r.suspect(c.node); {
+			case first.Table == 0 && cut:
+				c.end(errNoStore)
+			case first.Table != 0 && (cut || time.Since(began) >= lateReply) && r.ledByAnother(key, c.node):
 				c.end(errDeposed)
 			}
 		}
 	}
+}
+
+// suspect has a node's path to the store tested, and reports whether it has failed already. One broken path makes others likely.
+func (r *run[Request, Reply]) suspect(node string) (cut bool) {
+	r.Store.Suspect(node, 0)
+	cut = slices.Contains(r.Store.Broken(), node)
+	if cut && !r.triedAll {
+		r.triedAll = true
+		r.Store.Try()
+	}
+	return cut
 }
 
 func (r *run[Request, Reply]) ledByAnother(key []byte, node string) bool {

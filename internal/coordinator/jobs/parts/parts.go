@@ -56,6 +56,8 @@ func (p Part) within(start, end []byte) Part {
 type Work[Request, Reply any] struct {
 	// Open begins a call that compare.Serve answers, and sends whatever precedes the parts.
 	Open func(context.Context, grpc.ClientConnInterface) (grpc.BidiStreamingClient[Request, Reply], error)
+	// Store has the nodes' paths to the backup that they read. A node whose path is broken loses the lead of its shards.
+	Store jobs.StorePaths
 	// Request returns the message for a part that lies in one shard. message describes that part.
 	Request func(part *Part, message *pb.TablePart) *Request
 	// Take gets each reply, in order of the parts and of their keys. It returns the key at which the next reply begins, or nil after
@@ -92,12 +94,14 @@ type run[Request, Reply any] struct {
 	failing  time.Time                        // of the first failure since the last reply
 	calls    map[string]*call[Request, Reply] // the latest to each node
 	answered parallel.Signal                  // some call has a reply
+	triedAll bool                             // every node has been asked to try the store
 }
 
 // Run does some work on parts. It tries each again until Failed gives up, but fails at once with a node's error of the
 // code DataLoss, or with [ErrTableChanged]. A node may do a part's work more than once, and with other bounds each time.
 func Run[Request, Reply any](ctx context.Context, leader jobs.Leader, parts iter.Seq2[Part, error], work Work[Request, Reply]) error {
 	r := &run[Request, Reply]{Work: work, leader: leader, pieces: btree.NewG(16, (*piece[Request, Reply]).before), calls: map[string]*call[Request, Reply]{}, answered: parallel.NewSignal()}
+	defer r.Store.RequireOfLeaders()()
 	defer r.tasks.Wait()
 	ctx, r.tasks.Cancel = context.WithCancel(ctx)
 	defer r.tasks.Cancel()
@@ -135,9 +139,10 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 	var table *pb.TableRecord
 	var revision uint64
 	rest := keys.RangeSpan(part.Table, part.Want.Start, part.Want.End)
+	broken := r.Store.Broken()
 	r.leader.Read(func(v *health.View) {
 		if table, revision = v.Table(part.Table), v.Revision(); part.Table == 0 {
-			if nodes := v.Usable(); len(nodes) > 0 {
+			if nodes := Readers(v.Usable(), broken); len(nodes) > 0 {
 				places, rest.Start = []place{{rest, nodes[rand.N(len(nodes))].Name}}, rest.End
 			}
 			return
@@ -179,6 +184,14 @@ func (r *run[Request, Reply]) send(ctx context.Context, number int, part Part) e
 		c.queue(r.Request(&p.Part, m))
 	}
 	return nil
+}
+
+// Readers returns the nodes whose paths to a store are not among the broken ones, or all if there is none.
+func Readers(nodes []*pb.NodeRecord, broken []string) []*pb.NodeRecord {
+	if able := slices.DeleteFunc(slices.Clone(nodes), func(n *pb.NodeRecord) bool { return slices.Contains(broken, n.Name) }); len(able) > 0 {
+		return able
+	}
+	return nodes
 }
 
 // An Error says which part has ended a run.
@@ -260,6 +273,9 @@ func (r *run[Request, Reply]) judge(ctx context.Context, p *piece[Request, Reply
 	}
 	s := status.Convert(err)
 	if err = errors.New(s.Message()); p.call != nil {
+		if lasted >= slowReply || s.Code() == codes.Unknown { // a node gives a store's error no code
+			r.suspect(p.call.node)
+		}
 		err = fmt.Errorf("on %s: %w", p.call.node, err)
 	}
 	if s.Code() == codes.DataLoss {

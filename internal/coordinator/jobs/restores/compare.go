@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs/parts"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
@@ -61,6 +62,11 @@ func (rn *Runner) openComparison(ctx context.Context, r *api.RestoreRequest, fou
 		}
 		return use(c)
 	})
+}
+
+// pathsTo returns the nodes' paths to a backup.
+func (rn *Runner) pathsTo(at located) jobs.StorePaths {
+	return rn.PathsToBackup(at.urls, at.digest, at.point)
 }
 
 // parts yields the parts for some ranges, which are in order. live has the table of each, or nil to compare it with no pairs.

@@ -149,7 +149,7 @@ func (d *differ) run(ctx context.Context, c *comparison) error {
 		}
 		report.Ranges[0].Start, report.Result = d.at.Key, diff.ResultOf(d.at.Result)
 	}
-	work := compareWork(&pb.CompareRequest{Source: c.source, CountOnly: d.r.CountOnly})
+	work := compareWork(d.pathsTo(c.found), &pb.CompareRequest{Source: c.source, CountOnly: d.r.CountOnly})
 	work.Take = func(part *parts.Part, _ string, response *pb.CompareResponse) ([]byte, error) {
 		rows, done, err := report.Take(&part.Pair, response)
 		if err != nil {
@@ -231,8 +231,9 @@ func (d *differ) sendRows(rows []*api.TableDiff) error {
 }
 
 // compareWork returns the work of comparing parts, but for Take and Failed. first begins each call.
-func compareWork(first *pb.CompareRequest) parts.Work[pb.CompareRequest, pb.CompareResponse] {
+func compareWork(store jobs.StorePaths, first *pb.CompareRequest) parts.Work[pb.CompareRequest, pb.CompareResponse] {
 	return parts.Work[pb.CompareRequest, pb.CompareResponse]{
+		Store: store,
 		Open: func(ctx context.Context, conn grpc.ClientConnInterface) (grpc.BidiStreamingClient[pb.CompareRequest, pb.CompareResponse], error) {
 			stream, err := pb.NewComparisonsClient(conn).Compare(ctx)
 			if err == nil {

@@ -30,6 +30,8 @@ import (
 const (
 	checkBytes   = 32 << 20
 	checkTimeout = 2 * time.Minute
+	// After slowCheck, the node's path to the store is tested.
+	slowCheck = 3 * time.Second
 )
 
 // A saving is a backup that may have all the writes to a cluster's tables.
@@ -129,7 +131,7 @@ func (f *follower) checkSame(ctx context.Context, c *comparison, ranges []diff.R
 			return unsaved{fmt.Errorf("table %q has a shard with no whole copy, so it cannot be compared with the last point that this cluster had", t.Name)}
 		}
 	}
-	work := compareWork(&pb.CompareRequest{Source: c.source, CountOnly: true})
+	work := compareWork(f.pathsTo(c.found), &pb.CompareRequest{Source: c.source, CountOnly: true})
 	work.Take = func(part *parts.Part, _ string, reply *pb.CompareResponse) ([]byte, error) {
 		f.moved("", reply.DownloadedBytes)
 		if result := diff.ResultOf(reply.Result); result.Writes() > 0 {
@@ -167,7 +169,7 @@ func (f *follower) checkReadable(ctx context.Context, c *comparison, ranges []di
 	request, size, turn := &pb.CheckRequest{Source: c.source}, int64(0), 0
 	flush := func() {
 		full, first := request, turn
-		group.Go(func() error { return f.check(ctx, full, first) })
+		group.Go(func() error { return f.check(ctx, f.pathsTo(c.found), full, first) })
 		request, size, turn = &pb.CheckRequest{Source: c.source}, 0, turn+1
 	}
 	for pair, err := range diff.Walk(ctx, c.want, newest, ranges) {
@@ -185,27 +187,54 @@ func (f *follower) checkReadable(ctx context.Context, c *comparison, ranges []di
 	return group.Wait()
 }
 
-// check asks one node after another to read some of a backup.
-func (f *follower) check(ctx context.Context, request *pb.CheckRequest, turn int) (err error) {
-	for tries := range stageTries {
-		usable := jobs.Get(f, (*health.View).Usable)
-		if len(usable) == 0 {
-			return errors.New("no node can read the backup")
+// check asks one node after another to read some of a backup. One node alone does not show damage, since its mount may be at fault.
+func (f *follower) check(ctx context.Context, paths jobs.StorePaths, request *pb.CheckRequest, turn int) error {
+	failures := map[string]error{}
+	var last error
+	damaged := 0
+	for range stageTries {
+		nodes := slices.DeleteFunc(parts.Readers(jobs.Get(f, (*health.View).Usable), paths.Broken()), func(n *pb.NodeRecord) bool { return failures[n.Name] != nil })
+		if len(nodes) == 0 {
+			break
 		}
-		limited, conn, end := f.Reach(ctx, usable[(turn+tries)%len(usable)].Name)
-		cancel := func() {}
-		if request.Source.RateLimit == 0 {
-			limited, cancel = context.WithTimeout(limited, checkTimeout)
-		}
+		node := nodes[turn%len(nodes)].Name
 		f.hindered("it waits for the store, to read the backup that has its tables' writes")
-		_, err = pb.NewComparisonsClient(conn).Check(limited, request)
-		cancel()
-		if end(); err == nil {
+		if last = f.checkAt(ctx, paths, request, node); last == nil {
 			f.moved("", 0)
 			return nil
-		} else if status.Code(err) == codes.DataLoss {
-			return unsaved{errors.New(status.Convert(err).Message())}
+		}
+		if failures[node] = last; status.Code(last) == codes.DataLoss {
+			damaged++
+		}
+		if damaged == 2 {
+			return unsaved{errors.New(status.Convert(last).Message())}
 		}
 	}
-	return errors.New(status.Convert(err).Message())
+	if last == nil {
+		return errors.New("no node can read the backup")
+	}
+	return errors.New(status.Convert(last).Message())
+}
+
+// checkAt has one node read some of a backup. It gives the node up once its path is found to be broken.
+func (f *follower) checkAt(ctx context.Context, paths jobs.StorePaths, request *pb.CheckRequest, node string) error {
+	ctx, conn, end := f.Reach(ctx, node)
+	defer end()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	var watching parallel.Tasks
+	defer watching.Wait()
+	defer giveUp(nil)
+	watching.Go(func() {
+		for began := time.Now(); parallel.Sleep(ctx, slowCheck); paths.Suspect(node, 0) {
+			if slices.Contains(paths.Broken(), node) && len(request.Source.Urls) == 1 { // a mirror may serve it
+				giveUp(fmt.Errorf("%s cannot reach the store", node))
+			} else if request.Source.RateLimit == 0 && time.Since(began) >= checkTimeout {
+				giveUp(fmt.Errorf("%s has not read it within %v", node, checkTimeout))
+			}
+		}
+	})
+	if _, err := pb.NewComparisonsClient(conn).Check(ctx, request); err != nil {
+		return causeOf(ctx, err)
+	}
+	return nil
 }

@@ -39,7 +39,6 @@ type Runner struct {
 	jobs.Host
 	owner      Owner
 	submitting chan struct{} // holds a token for the new restore whose turn it is to plan
-	shunned    sync.Map      // by node, when it last failed to stage a patch's file
 	listing    chan struct{} // holds a token for each stream that is reading file entries
 
 	mu        sync.Mutex
