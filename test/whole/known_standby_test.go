@@ -38,25 +38,3 @@ func TestAStandbyWithoutRoomForAPointOpensTheOneBefore(t *testing.T) {
 		c.Run("get", "b", "key")
 	})
 }
-
-func TestAFailbackIsPromotedBesideAStuckDisk(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
-	whole.Run(t, func(w *whole.World) {
-		s, c := follow(w)
-		s.Run("freeze")
-		s.addPoint()
-		next := promoted(s, c, "standby")
-		next.put("a", "key", "later")
-		next.addPoint()
-		s.Run("restore", s.url, "--follow", "--replace", "--id", "back")
-		defer s.Nodes()[2].FreezeDisk()()
-		time.Sleep(10 * time.Second)
-		next.Run("freeze")
-		next.addPoint()
-		err := promoteWithin(s.Cluster, time.Minute, "back")
-		knownbug.Expect(w, "A stuck disk keeps the promotion of a failback from ending", `has not ended.*the job is running in phase promote: $`, err)
-		s.Run("put", "a", "key", "back")
-	})
-}

@@ -20,10 +20,10 @@ func (v *View) unaware(node string) bool {
 	return v.Status(node).freezes < v.Freezes() && v.Node(node).State != pb.NodeRecord_GONE
 }
 
-// Unaware names the live nodes that have yet to store the catalog's last freeze or unfreeze.
+// Unaware names the nodes that are fit ToStoreFreezes, and have yet to store the catalog's last freeze or unfreeze.
 func (v *View) Unaware() (nodes []string) {
 	for _, n := range v.Nodes() {
-		if v.Status(n.Name).Live && v.unaware(n.Name) {
+		if v.unaware(n.Name) && v.verdictOn(n).Fit(ToStoreFreezes) {
 			nodes = append(nodes, n.Name)
 		}
 	}

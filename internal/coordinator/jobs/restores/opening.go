@@ -10,8 +10,12 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 )
 
-// openingPoll is how often a promotion looks whether it may go on.
-const openingPoll = 50 * time.Millisecond
+const (
+	// openingPoll is how often a promotion looks whether it may go on.
+	openingPoll = 50 * time.Millisecond
+	// unfreezeWait is how long a failback waits for nodes to store the end of the freeze. One that has not heard of it has clients try again.
+	unfreezeWait = 5 * time.Second
+)
 
 // inspect calls look once every shard has been classified, with the view's lock held.
 func (f *follower) inspect(ctx context.Context, look func(*health.View)) error {
@@ -46,7 +50,7 @@ func (f *follower) awaitServing(ctx context.Context) error {
 // finish ends a standby whose tables are open, once they all serve and the cluster has settled. Its wait is part of the outage,
 // so it does not back off as failed steps do.
 func (f *follower) finish(ctx context.Context) error {
-	for {
+	for began := time.Now(); ; {
 		var settling, stuck bool
 		var unserved, breach string
 		f.note(func(*restore.StandbyNotes) { stuck = f.stuck })
@@ -56,7 +60,7 @@ func (f *follower) finish(ctx context.Context) error {
 			} else {
 				breach, settling = restore.PromotionWaits(v, f.job, stuck)
 			}
-			settling = settling || f.job.Request.Replace && len(v.Unaware()) > 0 // of the end of a freeze
+			settling = settling || f.job.Request.Replace && time.Since(began) < unfreezeWait && len(v.Unaware()) > 0
 		})
 		if err != nil {
 			return err
