@@ -63,6 +63,9 @@ Each rule is followed by the bugs that taught it.
 - **Compatible stores differ.** Rely on the manifest's hashes, and as little as possible on headers and status codes.
   - [A restore from `rclone serve s3` never ended](../bugs/range-with-status-200.md)
   - [A store that sent no Content-Length could not be read](../bugs/store-without-length.md)
+  - [A standing backup to an S3 directory bucket stopped after 63 points](../bugs/directory-bucket-stops-a-standing-backup.md)
+  - [A store that denies reads of absent objects got a restore refused](../bugs/history-probe-refuses-a-restore.md)
+  - [Uploads signed a header that Google's S3 interface changes](../bugs/uploads-sign-accept-encoding.md)
 - **Work that is thrown away is not progress.** A retry counts only once it gets further than the last.
   - [A backup whose large files were refused ran for ever with no reason](../restore/other-clouds.md#what-the-tests-found)
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
@@ -74,3 +77,4 @@ Each rule is followed by the bugs that taught it.
   - [`--full` mended nothing beside a standing backup, and a lost cluster added stale points](../testing/standing-backup-and-runbook.md#what-did-not)
   - [A prune kept a point that could not be restored, and deleted the sound ones](../testing/promises-together.md#findings)
   - [A planned move hung beside a standing backup with a selection](../bugs/move-beside-a-selective-backup.md)
+  - [A standby that could not delete its holds stopped all pruning](../bugs/standby-stops-all-pruning.md)

@@ -112,8 +112,8 @@ type memory struct{ backuptest.Memory }
 
 func (m *memory) Size(context.Context, string) (int64, error) { return 0, errors.ErrUnsupported }
 
-func (*memory) ListRange(context.Context, string, string, func(objstore.Entry)) error {
-	return errors.ErrUnsupported
+func (m *memory) ListDivided(ctx context.Context, folder string, _ []string, each func(objstore.Entry)) error {
+	return m.List(ctx, folder, each)
 }
 
 func (m *memory) List(_ context.Context, folder string, each func(objstore.Entry)) error {

@@ -1,14 +1,11 @@
 package finalize
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func TestAFileSetNamesAMissingOrShortFileAndNoStray(t *testing.T) {
@@ -34,41 +31,15 @@ func TestAFileSetNamesAMissingOrShortFileAndNoStray(t *testing.T) {
 	}
 }
 
-// ranged is a store that can only list ranges.
-type ranged struct {
-	Store
-	names []string
-}
-
-func (s ranged) ListRange(_ context.Context, after, last string, each func(objstore.Entry)) error {
-	for _, name := range s.names {
-		if name > after && name <= last {
-			each(objstore.Entry{Name: name})
-		}
-	}
-	return nil
-}
-
-func TestAListingInPartsHasEachObjectOfItsFolderOnce(t *testing.T) {
+func TestAListingIsDividedIntoPartsOfSimilarSizes(t *testing.T) {
 	var expected fileSet
-	within := []string{"data/job/!stray", "data/job/~stray"}
 	for n := range int64(100) {
-		within = append(within, backup.DataName(fmt.Sprint("job/1/", n/3), n%3))
-		if err := expected.Expect(backup.Extent{Name: within[len(within)-1], Size: 1}); err != nil {
+		if err := expected.Expect(backup.Extent{Name: backup.DataName(fmt.Sprint("job/1/", n/3), n%3), Size: 1}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	between := expected.Divide("data/job", 8, 5)
-	var mu sync.Mutex
-	var listed []string
-	store := ranged{names: append([]string{"data/joa/x", "data/job0/x"}, within...)}
-	err := listParts(t.Context(), store, "data/job", between, func(e objstore.Entry) {
-		mu.Lock()
-		defer mu.Unlock()
-		listed = append(listed, e.Name)
-	})
-	slices.Sort(within)
-	if slices.Sort(listed); err != nil || len(between) < 5 || len(between) > 7 || !slices.Equal(listed, within) {
-		t.Errorf("between %v, the parts have %v: %v", between, listed, err)
+	if len(between) < 5 || len(between) > 7 || !slices.IsSorted(between) {
+		t.Errorf("it is divided at %v", between)
 	}
 }

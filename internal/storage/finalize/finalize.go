@@ -40,7 +40,7 @@ const (
 type Store interface {
 	backup.Store
 	List(ctx context.Context, folder string, each func(objstore.Entry)) error
-	ListRange(ctx context.Context, after, last string, each func(objstore.Entry)) error
+	ListDivided(ctx context.Context, folder string, between []string, each func(objstore.Entry)) error
 	Size(ctx context.Context, name string) (int64, error)
 	PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error
 }
@@ -117,8 +117,9 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 			strays = append(strays, e.Name)
 		}
 	}
-	if err = listParts(ctx, store, listed, files.Divide(listed, mostListings, leastListed), each); err != nil {
-		strays = nil
+	if between := files.Divide(listed, mostListings, leastListed); len(between) > 0 {
+		err = store.ListDivided(ctx, listed, between, each)
+	} else {
 		err = store.List(ctx, listed, each)
 	}
 	if errors.Is(err, objstore.ErrDenied) || err == nil && files.Missing() != "" {
@@ -127,20 +128,8 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 	if err != nil {
 		return nil, err
 	}
-	return strays, nil
-}
-
-// listParts lists the parts of a folder between some names, all at once. It fails if there are none, or the store cannot do that.
-func listParts(ctx context.Context, store Store, folder string, between []string, each func(objstore.Entry)) error {
-	if len(between) == 0 {
-		return errors.ErrUnsupported
-	}
-	bounds := slices.Concat([]string{folder + "/"}, between, []string{folder + "/\xff"}) // UTF-8 has no such byte
-	parts, ctx := parallel.WithContext(ctx)
-	for i := range len(bounds) - 1 {
-		parts.Go(func() error { return store.ListRange(ctx, bounds[i], bounds[i+1], each) })
-	}
-	return parts.Wait()
+	slices.Sort(strays)
+	return slices.Compact(strays), nil
 }
 
 // findUnlisted asks the store for the size of each of the tables' files that the listing did not show.

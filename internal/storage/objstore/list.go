@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -74,41 +73,11 @@ func (p RetryingStore) ListForeign(ctx context.Context, folder string, each func
 	})
 }
 
-// ListRange calls each for the objects whose names sort after the first and up to the last, so that
-// several callers can share a long listing. Only a bucket lists in order: a directory fails with errors.ErrUnsupported.
-func (p RetryingStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {
-	s, ok := p.store.(*cloudStore)
-	if !ok {
-		return fmt.Errorf("list a range of names: %w", errors.ErrUnsupported)
-	}
-	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
-		return s.listAfter(ctx, "", after, token)
-	}, func(e Entry) bool {
-		if e.Name <= last {
-			each(e)
-		}
-		return e.Name < last
-	})
-}
-
-// ListPart calls each, in order and until that returns false, for the objects whose names begin with a prefix, and sort after a name.
-// The prefix includes their folder, which has no others in it.
-func (p RetryingStore) ListPart(ctx context.Context, prefix, after string, each func(Entry) (more bool)) error {
-	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
-		switch s := p.store.(type) {
-		case *cloudStore:
-			return s.listAfter(ctx, prefix, after, token)
-		case dirStore:
-			wanted := func(name string) bool { return strings.HasPrefix(name, prefix) && name > after }
-			page, err := detach(unwatched(ctx), s, func() ([]Entry, error) { return s.walk(path.Dir(prefix), wanted) }, nil)
-			return page, "", err
-		}
-		return nil, "", fmt.Errorf("list %s: %w", prefix, errors.ErrUnsupported)
-	}, each)
-}
+// A pageFunc returns the page of a listing that a token names, and the next one's token or "".
+type pageFunc func(ctx context.Context, token string) ([]Entry, string, error)
 
 // pages calls each for the entries of one page after another, until it returns false.
-func pages(ctx context.Context, list func(ctx context.Context, token string) ([]Entry, string, error), each func(Entry) bool) error {
+func pages(ctx context.Context, list pageFunc, each func(Entry) bool) error {
 	for token := ""; ; {
 		var page []Entry
 		var next string

@@ -107,6 +107,7 @@ func openS3(ctx context.Context, at location, t *transport) (bucket, error) {
 		o.Credentials = aws.CredentialsProviderFunc(s.credentials.get)
 		o.DisableS3ExpressSessionAuth = new(true) // a directory bucket also takes the signature that reads use
 		o.HTTPClient = t
+		o.APIOptions = append(o.APIOptions, omitAcceptEncoding)
 	})
 	options := s.client.Options()
 	endpoint, err := options.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
@@ -129,6 +130,13 @@ func openS3(ctx context.Context, at location, t *transport) (bucket, error) {
 		s.service, s.region = cmp.Or(service, s.service), cmp.Or(region, s.region)
 	}
 	return s, nil
+}
+
+// omitAcceptEncoding keeps the SDK from sending and signing that header, which Google's S3 interface changes before it checks
+// the signature. The transport asks for no compression anyway.
+func omitAcceptEncoding(stack *middleware.Stack) error {
+	_, _ = stack.Finalize.Remove("DisableAcceptEncodingGzip") // it fails only for a request that has no such step
+	return nil
 }
 
 func (s *s3Bucket) reloadCredentials() { s.credentials.reload() }

@@ -104,7 +104,7 @@ func (r recent) seek(ctx context.Context, folder, known string) (string, error) 
 	}
 	number := entryNumber(known)
 	for step := uint64(1 << 18); number > 0 && step >= recentNames/2; {
-		if found, err := exists(ctx, r, entryName(number+step)); err != nil {
+		if found, err := isShown(ctx, r, entryName(number+step)); err != nil {
 			return "", err
 		} else if found {
 			number += step

@@ -113,7 +113,7 @@ func lastEntry(ctx context.Context, store Store) (uint64, error) {
 		return 0, err
 	}
 	for n := last(numbers); ; n++ {
-		if found, err := exists(ctx, store, entryName(n+1)); !found {
+		if found, err := isShown(ctx, store, entryName(n+1)); !found {
 			return n, err
 		}
 	}

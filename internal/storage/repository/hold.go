@@ -24,7 +24,7 @@ const (
 	RestoreHold = "restore"
 	DiffHold    = "diff"
 	// A FollowHold is a RestoreHold that also asks prunes to keep the points of the next followSpan, which a standby applies in turn.
-	// A prune that began before it was taken may still delete those.
+	// A prune that began before it was taken may still delete those. Of one attempt's, only that of the last point counts.
 	FollowHold = "follow"
 	copyHold   = "copy"
 	commitHold = "commit"
@@ -55,6 +55,8 @@ func (h Hold) String() string {
 }
 
 func (h Hold) object() string { return holdsFolder + "/" + h.String() }
+
+func (h Hold) withoutPoint() Hold { return Hold{Kind: h.Kind, Owner: h.Owner, Attempt: h.Attempt} }
 
 // Holds lists the repository's holds, in order of name.
 func Holds(ctx context.Context, store Store) ([]Hold, error) {
@@ -108,7 +110,7 @@ func (h Hold) MoveTo(ctx context.Context, store Store, point *backup.Backup) (Ho
 	if h.Point = point.Point.ID; old.Point == "" || old == h {
 		return h, nil
 	}
-	if err := store.Delete(ctx, old.object()); !errors.Is(err, objstore.ErrDenied) { // a mark would end the new one too
+	if err := store.Delete(ctx, old.object()); !errors.Is(err, objstore.ErrDenied) { // or else a prune does
 		return h, err
 	}
 	return h, nil

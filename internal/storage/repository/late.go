@@ -39,10 +39,17 @@ func (a Addition) MarkLate(ctx context.Context) error { return a.hold().markLate
 type holdList struct {
 	holds, late []Hold
 	ended       map[string]uint64 // by owner, the last attempt that a mark covers
+	// reached has the last point of each standby's attempt, by its hold with no point. A standby that may not delete leaves the earlier ones.
+	reached map[Hold]string
 }
 
 func listOf(holds, late []Hold) holdList {
-	l := holdList{holds, late, map[string]uint64{}}
+	l := holdList{holds, late, map[string]uint64{}, map[Hold]string{}}
+	for _, h := range holds {
+		if h.Kind == FollowHold {
+			l.reached[h.withoutPoint()] = max(l.reached[h.withoutPoint()], h.Point)
+		}
+	}
 	for i, mark := range slices.Concat(late, holds) {
 		if i < len(late) || mark.Kind == releaseMark {
 			l.ended[mark.Owner] = max(l.ended[mark.Owner], mark.Attempt)
@@ -60,10 +67,10 @@ func readHolds(ctx context.Context, store Store) (holdList, error) {
 	return listOf(holds, late), err
 }
 
-// stands reports whether a listed hold is one that its owner has not released.
+// stands reports whether a listed hold is one that its owner has neither released nor moved on from.
 func (l holdList) stands(h Hold) bool {
 	attempt, marked := l.ended[h.Owner]
-	return h.Kind != releaseMark && (!marked || h.Attempt > attempt)
+	return h.Kind != releaseMark && (!marked || h.Attempt > attempt) && h.Point >= l.reached[h.withoutPoint()]
 }
 
 // A pointList is one listing of the folder of roots.

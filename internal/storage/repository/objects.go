@@ -22,6 +22,28 @@ func exists(ctx context.Context, store Store, name string) (bool, error) {
 	}
 }
 
+// isShown is [exists] for those who read a repository's state. Some stores deny reads of the objects that they lack, even to
+// a caller that may list. An object then counts as absent if a listing of just its name lacks it too. Deleting takes [exists].
+func isShown(ctx context.Context, store Store, name string) (bool, error) {
+	found, denial := exists(ctx, store, name)
+	if r, ok := store.(recent); ok {
+		store = r.Store
+	}
+	parts, able := store.(partLister)
+	if !errors.Is(denial, objstore.ErrDenied) || !able {
+		return found, denial
+	}
+	listed := false
+	err := parts.ListPart(ctx, name, "", func(e objstore.Entry) bool {
+		listed = listed || e.Name == name
+		return !listed
+	})
+	if listed {
+		return false, denial
+	}
+	return false, err
+}
+
 // putOnce stores an object whose name fixes its contents. It needs no right to replace one.
 func putOnce(ctx context.Context, store Store, name string, content []byte) error {
 	err := store.Put(ctx, name, bytes.NewReader(content))

@@ -87,7 +87,13 @@ func Release(ctx context.Context, store Store, key *backup.Key, names []string, 
 	if err := cmp.Or(Check(ctx, store, key), p.chooseHolds(ctx, names)); err != nil || dryRun {
 		return err
 	}
-	named := slices.DeleteFunc(p.released, func(h Hold) bool { return !slices.Contains(names, h.String()) })
+	attempts := map[Hold]bool{} // of the standbys that are named, whose earlier holds would count again
+	for _, h := range p.released {
+		if h.Kind == FollowHold && slices.Contains(names, h.String()) {
+			attempts[h.withoutPoint()] = true
+		}
+	}
+	named := slices.DeleteFunc(p.released, func(h Hold) bool { return !slices.Contains(names, h.String()) && !attempts[h.withoutPoint()] })
 	return inParallel(ctx, named, func(h Hold) error { return h.drop(ctx, store) })
 }
 

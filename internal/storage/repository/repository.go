@@ -211,10 +211,10 @@ func confirmedPoints(ctx context.Context, store Store) (pointList, error) {
 
 // hasPoint asks the store for a root that has no tombstone.
 func hasPoint(ctx context.Context, store Store, id string) (bool, error) {
-	if found, err := exists(ctx, store, rootName(id)); !found {
+	if found, err := isShown(ctx, store, rootName(id)); !found {
 		return false, err
 	}
-	pruned, err := exists(ctx, store, tombstoneName(id))
+	pruned, err := isShown(ctx, store, tombstoneName(id))
 	return !pruned, err
 }
 

@@ -104,8 +104,8 @@ func (s store) DeleteAll(ctx context.Context, names []string) error {
 	return nil
 }
 
-func (store) ListRange(context.Context, string, string, func(objstore.Entry)) error {
-	return errors.ErrUnsupported
+func (s store) ListDivided(ctx context.Context, folder string, _ []string, each func(objstore.Entry)) error {
+	return s.List(ctx, folder, each)
 }
 
 func (s store) List(_ context.Context, folder string, each func(objstore.Entry)) error {

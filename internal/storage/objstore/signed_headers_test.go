@@ -1,14 +1,12 @@
 package objstore_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
@@ -27,9 +25,7 @@ func TestAnUploadDoesNotSignAcceptEncoding(t *testing.T) {
 		t.Fatal(err)
 	}
 	signed := regexp.MustCompile(`SignedHeaders=[^,]+`).FindString(<-signatures)
-	var err error
 	if !strings.Contains(signed, "host") || strings.Contains(signed, "accept-encoding") {
-		err = fmt.Errorf("the upload has %q", signed)
+		t.Errorf("the upload has %q", signed)
 	}
-	knownbug.Expect(t, "Uploads through Google's S3 interface are refused", "accept-encoding", err)
 }
