@@ -44,6 +44,7 @@ func (r *replica) beginSnapshot(to uint64) {
 		r.g.post(func() {
 			if r.leadership == l {
 				l.of(to).cancelSnapshot, l.of(to).wantsSnapshot, l.heartbeat = nil, false, true
+				l.of(to).mayWantSnapshot = true
 				l.of(to).skipped = l.of(to).skipped && err != nil
 				l.of(to).logFull = l.of(to).logFull && err != nil
 				if err != nil {
