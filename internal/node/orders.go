@@ -113,6 +113,9 @@ func (n *node) dismissed(why *pb.Dismissal) {
 func (n *node) Vitals() *pb.Report {
 	freezes := n.storedFreezes.Load()
 	usage := n.measureDisk(n.engine.Committed)
+	if !usage.Above(space.Writes) { // a full disk refuses writes, whatever has filled it
+		usage.Used -= min(n.loader.Allocated(), usage.Used)
+	}
 	n.mu.RLock()
 	cluster := n.binding.cluster
 	n.mu.RUnlock()

@@ -34,7 +34,10 @@ func Planned(job *pb.JobRecord) bool {
 }
 
 // Begun reports whether a job has shards for the nodes to load. The rest of its plan may have yet to be written.
-func Begun(job *pb.JobRecord) bool { return Planned(job) || job.ShardsWritten > 0 && !Rewinding(job) }
+// A job that only verifies frees no shard until it is planned, so what it loaded sooner would take the room that the rest of its plan needs.
+func Begun(job *pb.JobRecord) bool {
+	return Planned(job) || job.ShardsWritten > 0 && !Rewinding(job) && !Verifies(job)
+}
 
 // Loaded reports whether each of a job's tables is published or has failed.
 func Loaded(job *pb.JobRecord) bool {

@@ -41,6 +41,32 @@ func (l *Loader) DiskLimit(job uint64) space.Limit {
 	return space.ForJob(j != nil && j.order.GetEmergency())
 }
 
+// Allocated returns the bytes that the disk has given to downloads, and that have not been reported as fetched.
+// The coordinator counts those as still to come.
+func (l *Loader) Allocated() (bytes int64) {
+	reported := map[*pack]int64{}
+	l.locked(func() {
+		for _, j := range l.jobs {
+			for _, d := range j.fetching {
+				reported[d.pack] = d.replica.reported
+			}
+		}
+	})
+	for p, fetched := range reported {
+		bytes += max(p.onDisk()-fetched, 0)
+	}
+	return bytes
+}
+
+func (p *pack) onDisk() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.file == nil {
+		return 0
+	}
+	return p.file.OnDisk()
+}
+
 func (p *pack) sync() error {
 	if p.file == nil {
 		return nil
@@ -73,7 +99,7 @@ func (l *Loader) prepare(d *download, p piece) error {
 	if err := l.openPack(d); err != nil || !d.pack.troubled.Load() {
 		return err
 	}
-	if err := l.Engine.CheckRoom(d.size-d.fetched.Load(), l.DiskLimit(d.job.id)); err != nil {
+	if err := l.Engine.CheckRoom(d.size-d.pack.onDisk(), l.DiskLimit(d.job.id)); err != nil {
 		return err
 	}
 	zeros := make([]byte, min(bufferSize, p.to-p.from))

@@ -165,7 +165,7 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 		}
 	}
 	if d.foreign {
-		return lease.Convert(d.pack.file, files, l.DiskLimit(d.job.id))
+		return lease.Convert(d.pack.file, files)
 	}
 	if o.rewrites(d.content) {
 		return lease.AttachCopy(d.pack.file, files)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -20,42 +21,58 @@ const (
 var errOutgrown = errors.New("the copy has outgrown its room")
 
 // AttachCopy is Attach by way of rewriting the files into a few local ones. It costs more per
-// byte and less per file. The pack is neither synced nor kept. Files that cannot be read give
-// BadFiles. If the copy would make the disk too full for puts, the files are attached as they are.
+// byte and less per file. The pack is neither synced nor kept. Files that cannot be read give BadFiles.
+//
+// A restore's plan counts only the files' own bytes. So they are attached as they are if the copy
+// would be larger than they are, or would take the disk past the pack's limit.
 func (l *Lease) AttachCopy(pack *Pack, files []File) error {
-	return l.copyOrAttach(pack, files, &conversion{staging: staging{engine: l.engine}, grows: true}, l.engine.fastOptions)
+	return l.copyOrAttach(pack, files, l.engine.fastOptions, l.engine.tableOptions)
 }
 
 // Convert is AttachCopy for files that another program wrote. They need not record their sizes, and Pebble
-// gives a part of such a file an absurd one, which the janitor then has to mend.
-//
-// A restore's plan counts only the files' own bytes. So they are attached as they are if the copy
-// would be larger than they are, or would take the disk past limit.
-func (l *Lease) Convert(pack *Pack, files []File, limit space.Limit) error {
-	e, size := l.engine, pack.size+convertSlack
-	if err := e.promise(size, limit); errors.Is(err, ErrDiskFull) {
-		return l.Attach(pack, files)
-	} else if err != nil {
-		return err
-	}
-	c := &conversion{staging: staging{engine: e}}
-	c.unwritten.Store(size)
-	return l.copyOrAttach(pack, files, c, e.tableOptions)
+// gives a part of such a file an absurd one, which the janitor then has to mend. They may be large, so they get the backup's compression at once.
+func (l *Lease) Convert(pack *Pack, files []File) error {
+	return l.copyOrAttach(pack, files, l.engine.tableOptions)
 }
 
-func (l *Lease) copyOrAttach(pack *Pack, files []File, c *conversion, options sstable.WriterOptions) error {
-	err := l.attachCopy(pack, files, &c.staging, rollingWriter{options: options, create: c.create})
-	l.engine.promised.Add(-c.unwritten.Load())
-	if c.outgrown.Load() {
-		return l.Attach(pack, files)
+// copyOrAttach copies the files with the first of the options that makes them fit.
+func (l *Lease) copyOrAttach(pack *Pack, files []File, choices ...sstable.WriterOptions) error {
+	e, size := l.engine, pack.size+convertSlack
+	for _, options := range choices {
+		if err := e.promise(size, pack.limit); errors.Is(err, ErrDiskFull) {
+			break
+		} else if err != nil {
+			return err
+		}
+		c := &conversion{staging: staging{engine: e}}
+		c.unwritten.Store(size)
+		err := l.attachCopy(pack, files, &c.staging, rollingWriter{options: options, create: c.create})
+		e.promised.Add(-c.unwritten.Load())
+		if !c.outgrown.Load() {
+			return err
+		}
 	}
-	return err
+	return l.Attach(pack, files)
+}
+
+// copyFiles writes the pairs of a pack's files to tables, once it has its turn. A copy holds its largest block several
+// times over, and a process has only as many cores as it has memory for.
+func (e *Engine) copyFiles(pack *Pack, files []pebble.ExternalFile, tables *rollingWriter) error {
+	e.copyTurns <- struct{}{}
+	defer func() { <-e.copyTurns }()
+	err := pack.whileOpen(func() error {
+		if err := pack.spill(); err != nil {
+			return err
+		}
+		return e.readFiles(files, tables)
+	})
+	return errors.Join(err, tables.finish())
 }
 
 // conversion stages tables within the room that was set aside for them.
 type conversion struct {
 	staging   staging
-	grows     bool         // it may set more aside, up to space.Writes
+	grows     bool         // an overlay may set more aside, up to space.Writes
 	unwritten atomic.Int64 // its part of Engine.promised
 	outgrown  atomic.Bool
 }

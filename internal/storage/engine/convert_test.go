@@ -48,7 +48,7 @@ func TestConvertingStaysWithinTheRoomOfARestore(t *testing.T) {
 			must(pack.WriteAt(c.file, 0))
 			disk.fill(c.percent)
 			files := []File{{1, 0, size, []byte(sorted[0]), []byte(sorted[len(sorted)-1]), nil}}
-			check(t, errors.Join(lease.Convert(pack, files, space.Loads), pack.Close()))
+			check(t, errors.Join(lease.Convert(pack, files), pack.Close()))
 			expect(t, lease, data)
 			if converted := !slices.ContainsFunc(e.data.ObjProvider().List(), func(o objstorage.ObjectMetadata) bool { return o.IsExternal() }); converted != c.converted {
 				t.Errorf("converted is %v", converted)
@@ -62,7 +62,7 @@ func TestConvertingStaysWithinTheRoomOfARestore(t *testing.T) {
 
 func TestTinyFilesAreRewrittenOnlyIfTheCopyFits(t *testing.T) {
 	t.Parallel()
-	for percent, fits := range map[int64]bool{90: true, 95: false} {
+	for percent, fits := range map[int64]bool{80: true, 85: false} {
 		disk, data := newSizedFS(0), randomTables(1, 1, 1, 100, 1000)
 		e := openSwept(t, disk)
 		pack, files := newPack(e, data, 1)

@@ -75,6 +75,7 @@ type Engine struct {
 	putBytes      atomic.Int64 // about those of all writes since the engine was opened
 	written       writtenKeys
 	deleteTurns   chan struct{} // see memoryPerDeleteTurn
+	copyTurns     chan struct{} // see copyFiles
 	tableOptions  sstable.WriterOptions
 	fastOptions   sstable.WriterOptions // with a flush's compression
 	readerOptions sstable.ReaderOptions
@@ -119,6 +120,7 @@ func Open(cfg Config) (*Engine, error) {
 	}
 	e.Disk = newDisk(cfg)
 	e.deleteTurns = make(chan struct{}, max(leastDeleteTurns, limits.Memory()/memoryPerDeleteTurn))
+	e.copyTurns = make(chan struct{}, max(limits.Cores()/2, 1))
 	e.memTableMemory = memTableMemory(limits.Memory(), cfg.CacheSize)
 	if err := e.open([]string{packDir, dataDir, logDir}, CheckpointDir, e.openData); err != nil {
 		e.cancel()

@@ -24,6 +24,7 @@ type Pack struct {
 	engine *Engine
 	parts  []packPart // in order; at least one
 	size   int64
+	limit  space.Limit // that it was created within
 	// unwritten is the pack's part of Engine.promised. Bytes that are written twice can make it negative.
 	unwritten atomic.Int64
 
@@ -57,7 +58,7 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 	if len(parts) == 0 {
 		parts = []int64{0}
 	}
-	p := &Pack{engine: e, parts: make([]packPart, len(parts))}
+	p := &Pack{engine: e, limit: limit, parts: make([]packPart, len(parts))}
 	for i, size := range parts {
 		if size < 0 {
 			return nil, fmt.Errorf("a pack cannot have %d bytes", size)
@@ -101,6 +102,9 @@ func (p *Pack) account(size int64) {
 	before := p.unwritten.Add(-size) + size
 	p.engine.promised.Add(-min(size, max(before, 0)))
 }
+
+// OnDisk returns how many of the pack's bytes the file system counts as used. A large part counts whole from its first write.
+func (p *Pack) OnDisk() int64 { return p.size - max(p.unwritten.Load(), 0) }
 
 // whileOpen runs use while the pack cannot be closed.
 func (p *Pack) whileOpen(use func() error) error {

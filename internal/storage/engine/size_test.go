@@ -215,7 +215,7 @@ func TestASnapshotOfSnappyDataKeepsItsSize(t *testing.T) {
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())
 	lease := must(e.Claim(keys.TableSpan(1)))
-	check(t, lease.AttachCopy(newPack(e, textTable(3000, 1000), 3000)))
+	check(t, lease.AttachCopy(newPack(e, textTable(3000, 1000), 25))) // files this small have Snappy
 	stored := must(lease.Size(t.Context())).Stored
 	eventually(t, "Pebble has read the table's properties", func() bool { return must(e.tablesIn(everything))[0].TableStats.NumEntries > 0 })
 	var snapshot bytes.Buffer

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 	"github.com/longshore-db/longshore/internal/process"
@@ -30,17 +29,15 @@ func TestACheckOnSmallDisksOutlivesALeaderThatDiesInMidPlan(t *testing.T) {
 		followers := c.Coordinators().Without(whole.Machines{leader})
 		setRates(followers, 100<<10) // so that each entry takes long
 		submit := c.Start("restore", url, "--verify-only", "--first", "t*", "--shard-size", "1MiB", "--id", "check", "--detach")
-		w.Within(time.Minute, func() error {
-			if percents := diskPercents(c); slices.Min(percents) < 82 {
-				return fmt.Errorf("the disks are at %v%%", percents)
-			}
-			return nil
-		})
+		// Nodes that loaded meanwhile would fill their disks within this time.
+		for began := time.Now(); time.Since(began) < 7*time.Second && slices.Min(diskPercents(c)) < 82; {
+			time.Sleep(100 * time.Millisecond)
+		}
 		leader.Kill()
 		setRates(followers, 0)
 		submit.Interrupt()
 		submit.Wait()
-		knownbug.Expect(w, "A `--verify-only` job can pause for good if the leading coordinator changes during its plan", "paused .*the disks are too small", unlessSucceeds(c, "check", time.Minute))
+		w.Must(unlessSucceeds(c, "check", time.Minute))
 	})
 }
 
@@ -61,7 +58,7 @@ func TestLateReplicasAreFilledAfterADiskWasBrieflyFull(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		free()
 		thaw()
-		knownbug.Expect(w, "After a disk was briefly full, a restore's late replicas may never be filled", "no progress on node-1", unlessSucceeds(c, "job", time.Minute))
+		w.Must(unlessSucceeds(c, "job", time.Minute))
 		c.Run("table", "drop", "other", "--yes")
 		c.Holds(data, "")
 	})
@@ -100,7 +97,7 @@ func TestASlowDownloadThatFitsIsNotMovedForRoom(t *testing.T) {
 		if job.State != api.JobSucceeded {
 			err = fmt.Errorf("%w; its moves are %v", describeJob(job), job.Moves)
 		}
-		knownbug.Expect(w, "A restore on nearly full disks can move a slow download between nodes for ever", "its moves are .*(room|disk space)", err)
+		w.Must(err)
 	})
 }
 
@@ -124,6 +121,6 @@ func TestSmallTablesTakeNoMoreRoomThanTheirPlanSays(t *testing.T) {
 		if planned := jobNamed(c, "job").Bytes; stored > planned*11/10 {
 			err = fmt.Errorf("a copy of the tables takes %d bytes, and the plan counts %d", stored, planned)
 		}
-		knownbug.Expect(w, "Small tables can grow in a restore, which then runs out of room", "the plan counts", err)
+		w.Must(err)
 	})
 }
