@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -229,11 +230,11 @@ func union(a, b []string) []string {
 // sumFirst asks the shard at the start of span for its part.
 func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	var shard *pb.Shard
-	var address string
+	var addresses []string
 	var hopeless bool
 	l.read(func() {
 		for s := range l.view.ShardsIn(span) {
-			shard, address = s, l.addresses(s)[0]
+			shard, addresses = s, l.addresses(s)
 			hopeless = slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return l.view.Away(r.Node) >= verifyTimeout })
 			break
 		}
@@ -242,10 +243,12 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 		return summed{span: span, problem: tableDropped, hopeless: true}
 	}
 	part := summed{span: span.Intersect(shard.Span()), hopeless: hopeless}
-	ctx, cancel := l.pool.Watch(ctx, address)
-	defer cancel()
 	request := &pb.ChecksumRequest{Shard: shard.Id, Start: part.span.Start, End: part.span.End}
-	response, err := pb.NewReplicasClient(l.pool.Conn(address)).Checksum(ctx, request)
+	response, err := askWhoeverLeads(addresses, func(address string) (*pb.ChecksumResponse, error) {
+		ctx, cancel := l.pool.Watch(ctx, address)
+		defer cancel()
+		return pb.NewReplicasClient(l.pool.Conn(address)).Checksum(ctx, request)
+	})
 	part.replicas, part.late = response.GetReplicas(), response.GetLate()
 	for _, r := range part.replicas {
 		if r.Damaged {
@@ -261,6 +264,24 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 		part.problem = fmt.Sprintf("shard %d has only %d replicas", shard.Id, len(part.replicas))
 	}
 	return part
+}
+
+var errNoLeader = errors.New("none of its replicas leads it")
+
+// askWhoeverLeads asks a shard's members in turn, since the reports that name its leader lag on busy machines.
+// If none answers, it returns the first error that says more than that its sender does not lead.
+func askWhoeverLeads(addresses []string, ask func(address string) (*pb.ChecksumResponse, error)) (*pb.ChecksumResponse, error) {
+	var failure error
+	for _, address := range addresses {
+		response, err := ask(address)
+		if err == nil {
+			return response, nil
+		}
+		if api.ReasonOf(err) != api.Reason_REASON_NOT_LEADER {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return nil, cmp.Or(failure, errNoLeader)
 }
 
 func (v *verification) add(part summed) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -114,4 +115,23 @@ func TestAVerifyBesideAStuckPlanIsRefused(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestVerifyFindsALeaderThatTheReportsDoNotName(t *testing.T) {
+	follows, silent := api.NotLeader(""), errors.New("it does not answer")
+	for name, c := range map[string]struct {
+		answers map[string]error
+		want    error
+	}{
+		"the last leads": {map[string]error{"a": follows, "b": silent}, nil},
+		"none leads":     {map[string]error{"a": follows, "b": follows, "c": follows}, errNoLeader},
+		"one is silent":  {map[string]error{"a": follows, "b": silent, "c": follows}, silent},
+	} {
+		response, err := askWhoeverLeads([]string{"a", "b", "c"}, func(address string) (*pb.ChecksumResponse, error) {
+			return &pb.ChecksumResponse{}, c.answers[address]
+		})
+		if !errors.Is(err, c.want) || (response == nil) != (err != nil) {
+			t.Errorf("if %s, the answer is %v, with the error %v", name, response, err)
+		}
+	}
 }
