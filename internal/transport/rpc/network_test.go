@@ -106,16 +106,20 @@ func (n *network) change(f func()) {
 // lossyConn sends nothing more once a write has been lost, as TCP does.
 type lossyConn struct {
 	net.Conn
-	network *network
-	path    path
-	epoch   int32
-	stuck   atomic.Bool
-	sent    atomic.Int64
-	reset   atomic.Bool
+	network  *network
+	path     path
+	epoch    int32
+	stuck    atomic.Bool
+	sent     atomic.Int64
+	reset    atomic.Bool
+	silenced atomic.Bool // in both directions
 }
 
 func (c *lossyConn) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
+	for err == nil && c.silenced.Load() {
+		n, err = c.Conn.Read(buffer)
+	}
 	if err != nil && c.reset.Load() {
 		err = syscall.ECONNRESET
 	}
@@ -132,6 +136,9 @@ func (c *lossyConn) Write(data []byte) (int, error) {
 		c.reset.Store(true)
 		_ = c.Close() // a reset ends reads too
 		return 0, syscall.ECONNRESET
+	}
+	if busy && drops {
+		c.silenced.Store(true)
 	}
 	if busy && drops || broken && len(data) > largest || c.epoch != c.network.epoch.Load() {
 		c.stuck.Store(true)

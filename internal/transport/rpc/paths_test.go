@@ -3,7 +3,6 @@ package rpc_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,9 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/transport/bounds"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -82,7 +81,7 @@ func TestAPathThatResetsBusyConnectionsIsRelayed(t *testing.T) {
 	n.change(func() { n.resets = map[path]bool{{memberA, memberB}: true} })
 	n.eventually("an upload gets through", func() bool { return n.upload(memberA, memberB) == memberB })
 	n.reach(memberA, memberB)
-	n.awaitFault(memberA, rpc.Fault{Address: memberB, Via: memberC, Cause: "reset connections"})
+	n.awaitFault(memberA, rpc.Fault{Address: memberB, Via: memberC, Cause: "resets or silences"})
 
 	n.change(func() { n.largest[path{memberA, memberC}] = 0 })
 	n.eventually("small calls go back to the direct path once the relay fails", func() bool {
@@ -95,41 +94,68 @@ func TestAServerAnswersTheLargeEchoAndNoLongerOne(t *testing.T) {
 	n := newNetwork(t, []string{memberA, memberB})
 	for _, pool := range []*rpc.Pool{n.pools[memberA], n.pool("client", n.folders.Client)} {
 		paths := rpcpb.NewPathsClient(pool.Conn(memberB))
-		reply, err := paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, rpc.ResetTestBytes)})
-		if len(reply.GetPadding()) != rpc.ResetTestBytes {
+		reply, err := paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, bounds.MaxEcho)})
+		if len(reply.GetPadding()) != bounds.MaxEcho {
 			t.Errorf("the large echo is not returned: %v", err)
 		}
-		_, err = paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, rpc.ResetTestBytes+1)})
+		_, err = paths.Echo(testContext(t), &rpcpb.Padding{Padding: make([]byte, bounds.MaxEcho+1)})
 		if api.ReasonOf(err) != api.Reason_REASON_INVALID {
 			t.Errorf("a longer echo gave %v", err)
 		}
 	}
 }
 
-func TestAPathThatResetsAfterAMegabyteFailsItsTest(t *testing.T) {
-	n := newNetwork(t, []string{memberA, memberB})
-	n.change(func() { n.resets, n.extra = map[path]bool{{memberA, memberB}: true}, 940_000 })
-	if n.upload(memberA, memberB) == memberB {
-		t.Fatal("an upload of 1 MiB got through")
+func TestAPathThatCutsConnectionsIsRelayedUntilItIsMended(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	broken := map[path]bool{{memberA, memberB}: true}
+	for name, c := range map[string]struct {
+		resets, drops map[path]bool
+		extra         int64
+		uploads       bool
+	}{
+		"resets after a megabyte":  {resets: broken, extra: 940_000, uploads: true},
+		"silence after 60 kB":      {drops: broken},
+		"silence after a megabyte": {drops: broken, extra: 940_000, uploads: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, abc)
+			n.change(func() { n.resets, n.drops, n.extra = c.resets, c.drops, c.extra })
+			if c.uploads {
+				n.eventually("an upload gets through", func() bool { return n.upload(memberA, memberB) == memberB })
+			}
+			n.reach(memberA, memberB)
+			n.awaitFault(memberA, rpc.Fault{Address: memberB, Via: memberC, Cause: "resets or silences"})
+
+			n.change(func() { n.resets, n.drops = nil, nil })
+			n.eventually("the direct path is used again", func() bool { return len(n.pools[memberA].Faults()) == 0 })
+		})
 	}
-	var err error
-	if !n.pools[memberA].ResetsOnlyLargeCalls(testContext(t), memberB) {
-		err = errors.New("the path counts as sound")
-	}
-	knownbug.Expect(t, "A path that resets each connection only after hundreds of kilobytes is not relayed", "counts as sound", err)
 }
 
-func TestAPathThatSilencesBusyConnectionsIsRelayed(t *testing.T) {
+func TestAClientLeavesAPathThatCutsItsConnections(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	n := newNetwork(t, abc)
-	n.change(func() { n.drops = map[path]bool{{memberA, memberB}: true} })
-	err := errors.New("no large call gets through")
-	for tries := 0; err != nil && tries < 4; tries++ {
-		if got, _ := n.ask(memberA, memberB, make([]byte, 64<<10)); got == memberB {
-			err = nil
+	n.pools["client"] = n.pool("client", n.folders.Client)
+	n.reach("client", memberC)
+	n.change(func() { n.resets = map[path]bool{{"client", memberB}: true} })
+	n.reach("client", memberB)
+	n.awaitFault("client", rpc.Fault{Address: memberB, Via: memberC, Cause: "resets or silences"})
+}
+
+func TestAMemberThatCutsConnectionsOnEveryPathIsNotRelayed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	n := newNetwork(t, abc)
+	n.change(func() { n.resets = map[path]bool{{memberA, memberB}: true, {memberC, memberB}: true} })
+	for range 30 {
+		if n.upload(memberA, memberB) == memberB {
+			t.Fatal("an upload got through")
+		}
+		time.Sleep(100 * time.Millisecond)
+		if faults := n.pools[memberA].Faults(); len(faults) > 0 {
+			t.Fatalf("the faults are %v", faults)
 		}
 	}
-	knownbug.Expect(t, "A path that silently drops each connection after some tens of kilobytes is not relayed", "no large call", err)
 }
 
 // upload returns the answer to a large HTTP request, or the error's text.
