@@ -67,39 +67,56 @@ func (s *Server) Apply(stream applyStream) error {
 // applyWindow returns once all of some batches have been read back, or their tables have gone.
 func (s *Server) applyWindow(stream applyStream, left []pending) error {
 	ctx, trouble := stream.Context(), ""
-	for tries := 0; len(left) > 0; tries++ {
+	for tries := 0; len(left) > 0; {
 		if tries > 0 && !parallel.Sleep(ctx, retryBackoff.After(tries-1)) {
 			return ctx.Err()
 		}
-		slices.SortFunc(left, func(a, b pending) int { return bytes.Compare(a.Writes[0].Key, b.Writes[0].Key) })
-		question := &pb.ApplyResponse{Trouble: trouble}
-		for _, p := range left {
-			span := p.span()
-			question.Spans = append(question.Spans, &pb.KeySpan{Start: span.Start, End: span.End})
-		}
-		if err := stream.Send(question); err != nil {
-			return err
-		}
-		answer, err := stream.Recv()
+		count, size := s.stride.take(left)
+		began := time.Now()
+		failed, why, err := s.try(stream, slices.Clone(left[:count]), trouble, tries)
+		s.stride.learn(size, time.Since(began))
 		if err != nil {
 			return err
 		}
-		var byAddress map[string][]pending
-		byAddress, left = address(left, answer, tries)
-		trouble = "some of its keys have no shard"
-		var mu sync.Mutex
-		var calls sync.WaitGroup
-		for to, sent := range byAddress {
-			calls.Go(func() {
-				failed, why := s.write(ctx, to, sent)
-				mu.Lock()
-				defer mu.Unlock()
-				left, trouble = append(left, failed...), cmp.Or(why, trouble)
-			})
+		left = append(left[count:], failed...)
+		if len(failed) == 0 {
+			tries, trouble = 0, ""
+		} else {
+			tries, trouble = tries+1, why
 		}
-		calls.Wait()
 	}
 	return nil
+}
+
+// try asks where some batches go, and sends them there. It returns those that have failed, and why one has.
+func (s *Server) try(stream applyStream, sent []pending, trouble string, tries int) (failed []pending, why string, _ error) {
+	slices.SortFunc(sent, func(a, b pending) int { return bytes.Compare(a.Writes[0].Key, b.Writes[0].Key) })
+	question := &pb.ApplyResponse{Trouble: trouble}
+	for _, p := range sent {
+		span := p.span()
+		question.Spans = append(question.Spans, &pb.KeySpan{Start: span.Start, End: span.End})
+	}
+	if err := stream.Send(question); err != nil {
+		return nil, "", err
+	}
+	answer, err := stream.Recv()
+	if err != nil {
+		return nil, "", err
+	}
+	byAddress, failed := address(sent, answer, tries)
+	why = "some of its keys have no shard"
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for to, batches := range byAddress {
+		calls.Go(func() {
+			refused, reason := s.write(stream.Context(), to, batches)
+			mu.Lock()
+			defer mu.Unlock()
+			failed, why = append(failed, refused...), cmp.Or(reason, why)
+		})
+	}
+	calls.Wait()
+	return failed, why, nil
 }
 
 // address divides batches at the edges of their shards, and chooses a node for each part. It leaves out the tables that have gone.

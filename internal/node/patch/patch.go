@@ -38,6 +38,7 @@ type Server struct {
 	pb.UnimplementedPatchesServer
 	config Config
 	sweep  parallel.Signal
+	stride stride
 
 	mu       sync.Mutex
 	revision uint64   // of the latest orders
