@@ -346,7 +346,10 @@ type CompareResponse struct {
 	// Names the part, if it is held.
 	Held uint64 `protobuf:"fixed64,5,opt,name=held,proto3" json:"held,omitempty"`
 	// Its keys have been read from the disk. A node of the sixth release reads only some.
-	ReadBack      bool `protobuf:"varint,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	ReadBack bool `protobuf:"varint,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	// How many differing keys the node has memory to hold for the patch, in all. Past that, a part that is written is lost.
+	// A node of the sixth release does not say.
+	MostKeys      int64 `protobuf:"varint,7,opt,name=most_keys,json=mostKeys,proto3" json:"most_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +424,13 @@ func (x *CompareResponse) GetReadBack() bool {
 		return x.ReadBack
 	}
 	return false
+}
+
+func (x *CompareResponse) GetMostKeys() int64 {
+	if x != nil {
+		return x.MostKeys
+	}
+	return 0
 }
 
 // Compared is a diff.Result.
@@ -914,14 +924,15 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x14\n" +
 	"\x05patch\x18\x04 \x01(\x04R\x05patch\x12\x1b\n" +
-	"\tread_back\x18\x05 \x01(\bR\breadBack\"\xe4\x01\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\"\x81\x02\n" +
 	"\x0fCompareResponse\x12+\n" +
 	"\x06writes\x18\x01 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1c.longshore.internal.ComparedR\x06result\x12)\n" +
 	"\x10downloaded_bytes\x18\x04 \x01(\x03R\x0fdownloadedBytes\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\x06R\x04held\x12\x1b\n" +
-	"\tread_back\x18\x06 \x01(\bR\breadBack\"\xf6\x01\n" +
+	"\tread_back\x18\x06 \x01(\bR\breadBack\x12\x1b\n" +
+	"\tmost_keys\x18\a \x01(\x03R\bmostKeys\"\xf6\x01\n" +
 	"\bCompared\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.longshore.internal.TotalsR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x02to\x12\x14\n" +

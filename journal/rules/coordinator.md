@@ -13,6 +13,11 @@ Each rule is followed by the bugs that taught it.
   - [In a half-done upgrade, a rollback reported a table that nobody had read](../bugs/half-upgraded-rollback-reads-nothing.md)
   - [A promotion succeeded, in silence, while a third copy lacked its point](../bugs/promotion-hides-a-stale-copy.md)
   - [A rollback in place succeeded with 18 empty shards of 20](../bugs/rollback-ends-past-the-bounds.md)
+- **Count all of a patch, by node, before the step that cannot be undone.** [The decision](../restore/room-for-patches.md) has the rule.
+  - [A standby filled its disks with half a point](../bugs/standby-fills-its-disks.md)
+  - [A rollback of many tables filled the disks, and gave up half way](../bugs/rollback-fills-the-disks.md)
+  - [One full disk anywhere refused a rollback](../bugs/one-full-disk-refuses-a-rollback.md)
+  - [A rollback kept every differing key in memory](../bugs/rollback-keeps-keys-in-memory.md)
 - **A listing is complete, or an error.** Callers overlook a flag that says "incomplete".
   - [The tables of a new restore were left out with no word](../bugs/unlisted-tables.md)
 - **A refusal is final, and a retry acts once.** Record the answer under the request's token, and bind the request to its target's identity.

@@ -11,27 +11,6 @@ import (
 	"github.com/longshore-db/longshore/test/whole"
 )
 
-func TestARollbackOfManyTablesDoesNotFillTheDisks(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		url := grid{30, 10}.damaged(c, plainValues(100<<10), plainValues(1))
-		shrinkDisks(c, 100<<20, 70) // any one table's changes fit, and so do second copies of all
-		c.Run("restore", url, "--replace", "--id", "back", "--detach")
-		var peak uint64
-		job := watchJob(c, "back", 30*time.Second, func(*api.Job) bool {
-			peak = max(peak, slices.Max(diskPercents(c)))
-			return peak > 87
-		})
-		var err error
-		if peak > 87 {
-			err = fmt.Errorf("a disk has reached %d%%", peak)
-		} else if job.State != api.JobSucceeded {
-			err = describeJob(job)
-		}
-		knownbug.Expect(w, "A rollback of many tables can fill the disks, and give up half way", "a disk has reached", err)
-	})
-}
-
 // holdersOf returns the nodes of a shard.
 func holdersOf(c *whole.Cluster, shard *api.Shard) whole.Machines {
 	return c.Nodes().Where(func(m *whole.Machine) bool { return slices.Contains(shard.Replicas, m.Name) })
@@ -39,17 +18,6 @@ func holdersOf(c *whole.Cluster, shard *api.Shard) whole.Machines {
 
 func patchHolders(c *whole.Cluster) whole.Machines {
 	return c.Nodes().Where(func(m *whole.Machine) bool { return len(patchFiles(m)) > 0 })
-}
-
-func TestARollbackNeedsNoRoomOnANodeWithoutItsTables(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 6)
-		url := grid{1, 3}.damaged(c, plainValues(10), plainValues(1))
-		c.Nodes().Without(holdersOf(c, listShards(c)[0]))[0].FillDisk(96)
-		time.Sleep(10 * time.Second)
-		err := runWithin(c, time.Minute, "restore", url, "--replace", "--key-prefix", "k001")
-		knownbug.Expect(w, "One full disk anywhere keeps a rollback from changing tables in place", "one has room for 0 B", err)
-	})
 }
 
 // inSlowSwitch submits a rollback over slow links, and returns once it has begun to write its changes.

@@ -22,12 +22,12 @@ const (
 )
 
 // Room returns the stored bytes that a node can still be given before its disk reaches limit,
-// counting what is already on its way to it.
+// counting what is already on its way to it, or promised to a patch.
 func Room(v *health.View, node string, limit space.Limit) int64 { return max(0, room(v, node, limit)) }
 
 // room is Room, but negative if the disk is past the limit or will be.
 func room(v *health.View, node string, limit space.Limit) int64 {
-	return RoomOn(v.Status(node).Disk, limit) - v.Arriving(node)
+	return RoomOn(v.Status(node).Disk, limit) - v.Arriving(node) - v.Claimed(node)
 }
 
 // RoomOn returns the stored bytes of replicas that a disk can take before it reaches limit. It is negative past the limit.

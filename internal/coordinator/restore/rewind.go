@@ -24,8 +24,6 @@ const (
 	// A node stores writeRate bytes of a patch a second, of which each write counts for writeOverhead more than it has.
 	writeRate     = 6e6
 	writeOverhead = 32
-	// A patch takes a node so many times its bytes: in the files, the logs and the tables.
-	roomPerByte = 3
 )
 
 // MaxPause returns the limit of a request. It is negative if no table is to be changed in place.
@@ -52,7 +50,7 @@ func (c *Cost) Note(leader string, writes, bytes int64) {
 		c.byLeader = map[string]int64{}
 	}
 	c.Writes, c.Bytes = c.Writes+writes, c.Bytes+bytes
-	c.byLeader[leader] += bytes + writes*writeOverhead
+	c.byLeader[leader] += Weight(writes, bytes)
 }
 
 // Plus returns the cost of switching two sets of tables together.
@@ -72,16 +70,13 @@ func (c Cost) busiest(nodes int) (most int64) {
 		most = max(most, weight)
 	}
 	holders := max(min(nodes, catalog.Copies*len(c.byLeader)), 1)
-	return max(most, catalog.Copies*(c.Bytes+c.Writes*writeOverhead)/int64(holders))
+	return max(most, catalog.Copies*Weight(c.Writes, c.Bytes)/int64(holders))
 }
 
 // Pause returns about how long the switch closes its tables, on so many nodes.
 func (c Cost) Pause(nodes int) time.Duration {
 	return switchTime + time.Duration(c.Parts)*shardTime + time.Duration(float64(c.busiest(nodes))/writeRate*float64(time.Second))
 }
-
-// Room returns about how much disk it takes on the busiest of so many nodes.
-func (c Cost) Room(nodes int) int64 { return roomPerByte * c.busiest(nodes) }
 
 // RewindNotes is what the leader knows of a job that is [catalog.Rewinding] or [catalog.Unchecked].
 type RewindNotes struct {

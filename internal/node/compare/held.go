@@ -1,19 +1,20 @@
 package compare
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/diff"
@@ -35,24 +36,21 @@ const (
 type holdings struct {
 	mu      sync.Mutex
 	patches map[uint64]*holding
+	noted   atomic.Int64 // keys, by all their parts
 }
 
 type holding struct {
 	parts map[uint64]*heldPart
 	// A shard's parts share a baseline, or each write would be noted once for each of its tables.
 	baselines map[*engine.Lease]*engine.Baseline
+	noted     atomic.Int64 // keys, by its parts
 }
 
 type heldPart struct {
 	id       uint64
 	lease    *engine.Lease
 	baseline *engine.Baseline
-
-	mu sync.Mutex
-	// The keys for which the patch has writes: side by side and in order those of the comparison, and then the others.
-	keys  []byte
-	ends  []int
-	later map[string]bool
+	patched  *keySet // the keys for which the patch has writes
 }
 
 // hold returns a view of a lease, and a new part that notes the writes after it.
@@ -62,10 +60,10 @@ func (h *holdings) hold(patch uint64, lease *engine.Lease) (*engine.View, *heldP
 		h.patches = map[uint64]*holding{}
 	}
 	if h.patches[patch] == nil {
-		h.patches[patch] = &holding{map[uint64]*heldPart{}, map[*engine.Lease]*engine.Baseline{}}
+		h.patches[patch] = &holding{parts: map[uint64]*heldPart{}, baselines: map[*engine.Lease]*engine.Baseline{}}
 	}
 	of := h.patches[patch]
-	p := &heldPart{id: rand.Uint64() | 1, lease: lease, baseline: of.baselines[lease], later: map[string]bool{}}
+	p := &heldPart{id: rand.Uint64() | 1, lease: lease, baseline: of.baselines[lease], patched: &keySet{ofNode: &h.noted, ofPatch: &of.noted}}
 	h.mu.Unlock()
 	view := p.baseline.View()
 	if view == nil {
@@ -80,6 +78,7 @@ func (h *holdings) hold(patch uint64, lease *engine.Lease) (*engine.View, *heldP
 	defer h.mu.Unlock()
 	if of.parts[p.id], of.baselines[lease] = p, p.baseline; h.patches[patch] != of {
 		p.baseline.Close()
+		p.patched.forget()
 	}
 	return view, p, nil
 }
@@ -95,6 +94,7 @@ func (s *Server) Follow(revision uint64, open []uint64) {
 			baselines := make([]*engine.Baseline, 0, len(of.parts))
 			for _, p := range of.parts {
 				baselines = append(baselines, p.baseline)
+				p.patched.forget()
 			}
 			s.closing.Go(func() { // that may wait for the disk
 				for _, b := range baselines {
@@ -120,30 +120,29 @@ func (h *holdings) part(patch, id uint64) *heldPart {
 	return nil
 }
 
-// note takes the comparison's next write.
-func (p *heldPart) note(key []byte) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.keys = append(p.keys, key...)
-	p.ends = append(p.ends, len(p.keys))
+// keysLeft returns how many keys a patch, which may be zero, can note beside the others. That is at least one.
+func (h *holdings) keysLeft(patch uint64) int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	left := mostKeys() - h.noted.Load()
+	if of := h.patches[patch]; of != nil {
+		left += of.noted.Load()
+	}
+	return max(left, 1)
 }
 
-// claim reports whether the patch has no write for a key, and notes that it is getting one.
-func (p *heldPart) claim(key []byte) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_, found := sort.Find(len(p.ends), func(i int) int {
-		start := 0
-		if i > 0 {
-			start = p.ends[i-1]
-		}
-		return bytes.Compare(key, p.keys[start:p.ends[i]])
-	})
-	if found || p.later[string(key)] {
-		return false
+// undo calls visit with the writes that undo those since the view. It fails if the part cannot tell them all.
+func (p *heldPart) undo(ctx context.Context, span keys.Span, visit func(*backup.Change) error) error {
+	var unknown error
+	err := p.baseline.Earlier(ctx, span, func(key []byte) bool {
+		added, err := p.patched.addIfAbsent(key)
+		unknown = cmp.Or(unknown, err)
+		return added
+	}, visit)
+	if err = cmp.Or(err, unknown); err != nil {
+		p.patched.forget()
 	}
-	p.later[string(key)] = true
-	return true
+	return err
 }
 
 // CatchUp implements pb.ComparisonsServer.
@@ -162,7 +161,7 @@ func (s *Server) CatchUp(r *pb.CatchUpRequest, stream grpc.ServerStreamingServer
 					p = nil
 				}
 			}
-			response.Lost = p == nil || p.baseline.Earlier(ctx, part.Span(), p.claim, func(c *backup.Change) error {
+			response.Lost = p == nil || p.undo(ctx, part.Span(), func(c *backup.Change) error {
 				response.Writes = append(response.Writes, &api.Write{Key: c.Key, Value: c.Value, Delete: c.Deleted})
 				if weight += c.Weight(); weight < diff.ResponseBytes {
 					return nil

@@ -13,9 +13,9 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
-// dryRun returns the plan with everything that would refuse or stop the restore, and its expected time.
-func (rn *Runner) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest, found located) (*api.RestoreResponse, error) {
-	p, noRoom := rn.scatterAll(r, m.Split.Shards)
+// dryRun returns the plan with everything that would refuse or stop the restore, and its expected time. used is as for scatterBeside.
+func (rn *Runner) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest, found located, used map[string]int64) (*api.RestoreResponse, error) {
+	p, noRoom := rn.scatterBeside(r, m.Split.Shards, used)
 	if noRoom != nil && !errors.Is(noRoom, plan.ErrNoRoom) {
 		return nil, noRoom
 	}

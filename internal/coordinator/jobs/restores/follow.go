@@ -56,6 +56,7 @@ type follower struct {
 	// suspects are the tables whose changes have not led to a point's totals.
 	suspects      map[uint64]bool
 	readBackAfter time.Time
+	room          followerRoom
 	// isOwn tells which live tables not to adopt, once that has been needed.
 	isOwn func(*pb.TableRecord) bool
 	// needed is the point to hold. It is guarded by mu.
@@ -92,6 +93,7 @@ func (f *follower) run() {
 	layout, job := f.Snapshot(f.record)
 	running, stop := context.WithCancel(f.Context())
 	defer stop()
+	defer f.releaseRoom(&f.room.claim)
 	f.keepHold(running, job, layout.Revision())
 	f.Go(job.Number, func() { f.watchRuin(running, job) })
 	failures := 0
@@ -99,6 +101,7 @@ func (f *follower) run() {
 		ctx, end := f.untilOverruled(true)
 		defer end()
 		rest, err := f.step(ctx)
+		f.releaseUnlessPatching()
 		trouble := ""
 		if err != nil && ctx.Err() == nil {
 			f.Log.Info("a standby's step will be tried again", "job", f.job.Id, "error", err)

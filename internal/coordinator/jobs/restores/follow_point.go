@@ -40,6 +40,7 @@ type round struct {
 	target *backup.Backup
 	chain  *restore.Chain // which ends at that point
 	restore.Difference
+	found []restore.SpanWrites // by its comparisons
 }
 
 // fetch makes one round towards the newest point.
@@ -72,7 +73,7 @@ func damagedOrGone(err error) bool {
 
 // choose opens the point to reach, and reads the changes that lead to it. That is the newest, with two exceptions. A point for which
 // tables have been loaded comes first, or else a standby whose loads take longer than its source's interval would never apply one.
-// And a long way is taken in parts.
+// And a long way is taken in parts, as is one that does not fit.
 func (r *round) choose(ctx context.Context) (err error) {
 	id, oldest := r.at.point, r.at.point
 	bases := map[string]bool{}
@@ -95,7 +96,7 @@ func (r *round) choose(ctx context.Context) (err error) {
 	}
 	r.chain = restore.NewChain(line[first])
 	for _, point := range line[first+1:] {
-		if r.chain.Full() && id == r.at.point {
+		if (r.chain.Full() || r.room.stepwise && r.target != nil) && id == r.at.point {
 			break
 		}
 		if r.target, err = r.points.Open(ctx, point); err != nil {
@@ -175,6 +176,7 @@ func (r *round) reach(ctx context.Context) error {
 		return err
 	}
 	if len(r.Lacking) > 0 {
+		r.releaseRoom(&r.room.claim)
 		return r.startLoad(ctx)
 	}
 	apply := r.Apply
@@ -192,6 +194,7 @@ func (r *round) reach(ctx context.Context) error {
 	r.whole = r.at.point
 	r.needs(r.whole)
 	clear(r.suspects)
+	r.room.stepwise, r.room.unfit = false, nil
 	return nil
 }
 

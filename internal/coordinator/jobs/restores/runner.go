@@ -19,6 +19,7 @@
 //	follow_point.go     match the point's tables, and start such a restore of those that are lacking
 //	follow_stage.go     find the others' changes, and check that they add up
 //	follow_files.go     have nodes stage those in files, and then write them to the shards
+//	follow_room.go      commit them only if they fit
 //	follow_hold.go      hold the points that it has yet to apply
 //	follow_readback.go  check the replicas, a few at a time
 package restores

@@ -137,7 +137,7 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 		if s.rewinds {
 			response, err = s.dryRunInPlace(ctx)
 		} else {
-			response, err = rn.dryRun(ctx, r, s.m, s.found)
+			response, err = rn.dryRun(ctx, r, s.m, s.found, nil)
 		}
 		if err == nil {
 			response.Warnings = s.warnings
@@ -355,16 +355,24 @@ type scattered struct {
 
 // scatterAll is scatter for a job that has yet to be accepted, which is refused if it could not end balanced.
 func (rn *Runner) scatterAll(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
-	p, err := rn.scatter(r, shards)
+	return rn.scatterBeside(r, shards, nil)
+}
+
+// scatterBeside is scatterAll as if so many more bytes were used on each node.
+func (rn *Runner) scatterBeside(r *api.RestoreRequest, shards []plan.Shard, used map[string]int64) (*scattered, error) {
+	p, err := rn.scatter(r, shards, used)
 	if err == nil && !r.Emergency && !r.VerifyOnly {
 		err = plan.CheckEven(shards, p.nodes)
 	}
 	return p, rn.explainNoRoom(err)
 }
 
-func (rn *Runner) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
+func (rn *Runner) scatter(r *api.RestoreRequest, shards []plan.Shard, used map[string]int64) (*scattered, error) {
 	p := &scattered{}
 	rn.Read(func(v *health.View) { p.nodes, p.absent = restore.Nodes(v, r) })
+	for i, n := range p.nodes {
+		p.nodes[i].Free = max(n.Free-used[n.Name], 0)
+	}
 	var err error
 	if r.VerifyOnly {
 		p.placement, err = plan.Deal(shards, p.nodes)

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -167,9 +166,6 @@ func (t *Test) restore(ctx context.Context, r *api.RestoreRequest, watch func(*a
 
 var errUnfinished = errors.New("it has not opened its tables")
 
-// lacksRoom matches the one refusal that a fault excuses. The checks then show whether it has changed nothing.
-var lacksRoom = regexp.MustCompile(`has room for 0 B.*nothing was changed`)
-
 // Round damages the tenant, rolls it back and checks it. faults is how long those may yet last.
 func (t *Test) Round(ctx context.Context, faults time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, faults+stepTime)
@@ -187,27 +183,23 @@ func (t *Test) Round(ctx context.Context, faults time.Duration) error {
 	clients.Go(func() { t.countReshaping(busy, &closed, &seen) })
 	parallel.Sleep(ctx, time.Duration(t.random.Int64N(int64(2*time.Second)))) // the shards may be splitting by then
 
-	var job *api.Job
-	var submitted, closedAt time.Time
+	var closedAt time.Time
 	delay := time.Duration(t.random.Float64() * float64(t.shortestSwitch)) // so that some strikes come after the commit
 	strike, tenant := t.random.IntN(4) > 0, plan.GroupName(t.data.TableName(0), gen.TenantSeparator)
 	r := &api.RestoreRequest{Id: fmt.Sprint("back-", t.Rollbacks), Replace: true, Tables: []string{tenant + "*"}, GroupBy: gen.TenantSeparator}
-	for job == nil {
-		t.Record.Addf(history.Note, "submit %s", r.Id)
-		var err error
-		submitted = time.Now()
-		job, err = t.restore(ctx, r, func(job *api.Job) {
-			if closed.Store(job.Phase == "switch"); !closed.Load() {
-				closedAt = time.Now()
-			} else if strike && time.Since(closedAt) >= delay {
-				random := rand.New(rand.NewPCG(t.random.Uint64(), 0))
-				clients.Go(func() { t.Strike(ctx, random) })
-				strike, t.Struck = false, t.Struck+1
-			}
-		})
-		if err != nil && (!lacksRoom.MatchString(err.Error()) || !parallel.Sleep(ctx, time.Second)) {
-			return err
+	t.Record.Addf(history.Note, "submit %s", r.Id)
+	submitted := time.Now()
+	job, err := t.restore(ctx, r, func(job *api.Job) {
+		if closed.Store(job.Phase == "switch"); !closed.Load() {
+			closedAt = time.Now()
+		} else if strike && time.Since(closedAt) >= delay {
+			random := rand.New(rand.NewPCG(t.random.Uint64(), 0))
+			clients.Go(func() { t.Strike(ctx, random) })
+			strike, t.Struck = false, t.Struck+1
 		}
+	})
+	if err != nil { // no disk stays full for as long as a rollback waits for room, so any refusal is false
+		return err
 	}
 	opened := time.Now()
 	t.Record.Addf(history.Note, "%s has opened its tables: %v", r.Id, job.InPlace)
