@@ -27,6 +27,20 @@ func (l *link) awaitPulses(ctx context.Context) (stop func()) {
 	return stop
 }
 
+// A pulsedStream is a watched one, which asks for pulses before its first long message. They last as long as the watch.
+type pulsedStream struct {
+	grpc.ClientStream
+	start func() // nil once it has been called
+}
+
+func (s *pulsedStream) SendMsg(message any) error {
+	if s.start != nil && sizeOf(message) >= longRequest {
+		s.start()
+		s.start = nil
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
 // Pulse implements rpcpb.PathsServer.
 func (paths) Pulse(_ *rpcpb.Padding, stream grpc.ServerStreamingServer[rpcpb.Padding]) error {
 	received := &callerOf(stream.Context()).traffic.received
