@@ -35,6 +35,33 @@ tests:
           - exp_labels: {severity: warning, job: longshore, instance: c1}
             exp_annotations: {summary: c1 does not answer Prometheus.}
 
+  - name: a standby silences no alert of the cluster that it follows
+    interval: 1m
+    input_series:
+      - {series: 'up{job="longshore",cluster="main",instance="a"}', values: 1 1 0+0x10}
+      - {series: 'longshore_coordinator_leading{job="longshore",cluster="main",instance="a"}', values: 1 1 stale}
+      - {series: 'up{job="longshore",cluster="standby",instance="b"}', values: 1+0x12}
+      - {series: 'longshore_coordinator_leading{job="longshore",cluster="standby",instance="b"}', values: 1+0x12}
+      - {series: 'longshore_cluster_last_backup_timestamp_seconds{cluster="standby"}', values: 0+0x12}
+      - {series: 'longshore_cluster_last_backup_timestamp_seconds{cluster="third"}', values: -200000+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LongshoreNoCoordinatorLeads",cluster="main"}', value: 1}
+          - {labels: '{alertname="LongshoreProcessNotScraped",cluster="main"}', value: 1}
+          - {labels: '{alertname="LongshoreBackupIsOld",cluster="third"}', value: 1}
+
+  - name: two clusters have no label that tells them apart
+    interval: 1m
+    input_series:
+      - {series: 'longshore_coordinator_leading{instance="a"}', values: 1+0x10}
+      - {series: 'longshore_coordinator_leading{instance="b"}', values: 1+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="LongshoreClustersAreNotToldApart"}', value: 1}]
+
   - name: coordinators run and none leads
     interval: 1m
     input_series:
