@@ -133,8 +133,21 @@ func (env *environment) checkOnlyCatalog(ctx context.Context) (idSource, error) 
 	return sourceOf(cluster, servers), err
 }
 
-// printUnconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
 func (env *environment) printUnconfirmedTables(ctx context.Context, list *listing, globs []string) error {
+	tables, source, err := env.unconfirmedTables(ctx, globs)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if err := addTable(list, table, source); err != nil {
+			return err
+		}
+	}
+	return list.flush()
+}
+
+// unconfirmedTables asks the leading coordinator directly, since the client takes no list that may be out of date.
+func (env *environment) unconfirmedTables(ctx context.Context, globs []string) (tables []client.Table, _ idSource, _ error) {
 	var pages []*api.ListTablesResponse
 	var servers *api.ListServersResponse
 	cluster, err := env.withDirectory(func(leader api.DirectoryClient) (err error) {
@@ -143,21 +156,15 @@ func (env *environment) printUnconfirmedTables(ctx context.Context, list *listin
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
 	for _, page := range pages {
 		for _, t := range page.Tables {
-			table := client.Table{
+			tables = append(tables, client.Table{
 				Name: t.Name, ID: t.Id, StoredID: t.StoredId, Version: t.Version, State: t.State, Reason: t.Reason, Copies: int(t.Copies),
 				Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created,
-			}
-			if err := addTable(list, table, sourceOf(cluster, servers)); err != nil {
-				return err
-			}
+			})
 		}
 	}
-	return list.flush()
+	return tables, sourceOf(cluster, servers), err
 }
 
 func addTable(list *listing, t client.Table, source idSource) error {

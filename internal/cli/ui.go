@@ -37,7 +37,7 @@ from another machine, forward its port with SSH. Its chart begins when this comm
 		},
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
 			return (&dataFlags{timeout: client.DefaultTimeout}).withClient(env, func(c *client.Client) error {
-				return env.servePage(ctx, listen, watched{a, c})
+				return env.servePage(ctx, listen, watched{env, a, c})
 			})
 		}),
 	}
@@ -67,6 +67,7 @@ func (env *environment) servePage(ctx context.Context, listen string, cluster ui
 
 // watched implements ui.Cluster.
 type watched struct {
+	env    *environment
 	admin  *admin
 	client *client.Client
 }
@@ -93,5 +94,25 @@ func (w watched) Shards(ctx context.Context) (shards []*api.Shard, _ error) {
 }
 
 func (w watched) Tables(ctx context.Context) iter.Seq2[client.Table, error] {
-	return w.client.Tables(ctx)
+	return func(yield func(client.Table, error) bool) {
+		listed := false
+		for table, err := range w.client.Tables(ctx) {
+			if err != nil && !listed {
+				var tables []client.Table
+				err = listUnconfirmed(ctx, err, func(ctx context.Context) (err error) {
+					tables, _, err = w.env.unconfirmedTables(ctx, nil)
+					return err
+				})
+				for _, table := range tables {
+					if !yield(table, nil) {
+						return
+					}
+				}
+			}
+			listed = true
+			if !yield(table, err) {
+				return
+			}
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/cli/ui"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
@@ -19,7 +20,7 @@ func listUnconfirmed(ctx context.Context, cause error, show func(context.Context
 	if !unavailable(cause) && !errors.Is(cause, client.ErrUnavailable) || show(ctx) != nil {
 		return cause
 	}
-	return fmt.Errorf("this list may be out of date: %w", cause)
+	return fmt.Errorf("%w: %w", ui.ErrUnconfirmed, cause)
 }
 
 // receiveAll returns the messages of one call.

@@ -208,6 +208,9 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	switch t.Shown() {
 	case pb.TableRecord_RESTORING:
 		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.HiddenBy()]
+		if t.Standby != 0 {
+			row.Reason = cmp.Or(t.Reason, "it is a standby's, and opens when that is promoted")
+		}
 		if t.JobCancelled {
 			row.State, row.Reason, listed.Job = api.TableUnavailable, cmp.Or(ls.outageOf(layout, t), catalog.UnreportedNote), ""
 		}

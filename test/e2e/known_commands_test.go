@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -49,34 +47,4 @@ func TestACopyReleasesItsHoldWhenItsTerminalCloses(t *testing.T) {
 		err = fmt.Errorf("it left %s", filepath.Base(left[0]))
 	}
 	knownbug.Expect(t, "A command whose terminal closes leaves its hold behind", "it left copy-", err)
-}
-
-func TestThePageListsUnavailableTablesWhileTheCatalogIsDown(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.createWithValue(contents{}, "orders")
-	o.kill("node-1", "node-2")
-	o.eventually(func() error {
-		status := o.start("status").String()
-		return unless(strings.Contains(status, "Shards that are unavailable") && strings.Contains(status, "The catalog is unavailable"), "%s", status)
-	})
-	ui := o.start("ui")
-	defer ui.kill()
-	o.eventually(func() error { return unless(strings.HasSuffix(ui.stdout.String(), "/\n"), "ui has printed no address") })
-	var tables struct {
-		Value struct{ States map[string]int }
-		Error string
-	}
-	o.eventually(func() error {
-		request, err := http.NewRequestWithContext(o.ctx, http.MethodGet, strings.TrimSpace(ui.stdout.String())+"api/tables", nil)
-		o.must(err)
-		reply, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer reply.Body.Close()
-		return cmp.Or(json.NewDecoder(reply.Body).Decode(&tables), unless(tables.Value.States != nil || tables.Error != "", "the page is still asking"))
-	})
-	err := unless(tables.Value.States["unavailable"] == 1, "the page has the tables %v: %s", tables.Value.States, tables.Error)
-	knownbug.Expect(t, "The web page lists no unavailable tables while the catalog is down", `the tables map\[\]: .*(unavailable|deadline)`, err)
 }

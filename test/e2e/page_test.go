@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -99,4 +101,35 @@ func TestThePageTellsTheTruthAboutARealCluster(t *testing.T) {
 	shows("main:not(:has([data-from]:not(.stale)))", "monday")
 	o.must(ui.cmd.Process.Signal(os.Interrupt))
 	shows("#trouble", "lost its server")
+}
+
+func TestThePageListsUnavailableTablesWhileTheCatalogIsDown(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.createWithValue(contents{}, "orders")
+	o.kill("node-1", "node-2")
+	o.eventually(func() error {
+		status := o.start("status").String()
+		return unless(strings.Contains(status, "Shards that are unavailable") && strings.Contains(status, "The catalog is unavailable"), "%s", status)
+	})
+	ui := o.start("ui")
+	defer ui.kill()
+	o.eventually(func() error { return unless(strings.HasSuffix(ui.stdout.String(), "/\n"), "ui has printed no address") })
+	var tables struct {
+		Value struct{ States map[string]int }
+		Error string
+	}
+	o.eventually(func() error {
+		request, err := http.NewRequestWithContext(o.ctx, http.MethodGet, strings.TrimSpace(ui.stdout.String())+"api/tables", nil)
+		o.must(err)
+		reply, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		return cmp.Or(json.NewDecoder(reply.Body).Decode(&tables), unless(tables.Value.States != nil || tables.Error != "", "the page is still asking"))
+	})
+	if tables.Value.States["unavailable"] != 1 || !strings.Contains(tables.Error, "may be out of date") {
+		t.Errorf("the page has the tables %v: %s", tables.Value.States, tables.Error)
+	}
 }

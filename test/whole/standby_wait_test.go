@@ -41,3 +41,12 @@ func TestARepeatedFailbackNamesTheTablesThatStay(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbysTablesSayWhyTheyAreHidden(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		_, c := follow(w)
+		if listed := c.Run("tables"); strings.Count(listed, "opens when that is promoted") != 3 {
+			w.Errorf("the tables are:\n%s", listed)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type cached[T any] struct {
 	mu      sync.Mutex
 	last    reading[T]
 	at, due time.Time
+	began   time.Time     // the latest try
 	cost    time.Duration // of the last reading that succeeded
 	busy    bool
 }
@@ -37,6 +39,8 @@ type reading[T any] struct {
 	Age   float64 `json:"age"`   // of Value, in seconds
 	Error string  `json:"error"` // of the latest try
 	Stale bool    `json:"stale"` // the latest try has failed, or its successor is overdue
+	// Asking says that it is stale only because nobody had asked for a while, and that its successor is not late yet.
+	Asking bool `json:"asking"`
 }
 
 func newCached[T any](ctx context.Context, read func(context.Context) (T, error)) *cached[T] {
@@ -48,26 +52,29 @@ func (c *cached[T]) get() reading[T] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.busy && !time.Now().Before(c.due) {
-		c.busy = true
+		c.busy, c.began = true, time.Now()
 		go c.refresh()
 	}
 	c.last.Age = time.Since(c.at).Seconds()
 	c.last.Stale = c.last.Error != "" || time.Since(c.due) > c.cost+patience
+	c.last.Asking = c.last.Stale && c.last.Error == "" && time.Since(c.began) <= c.cost+patience
 	return c.last
 }
 
 func (c *cached[T]) refresh() {
-	began := time.Now()
 	value, err := c.read(c.ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	rest := leastRest
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrUnconfirmed):
+		c.last, c.at = reading[T]{Value: value, Error: err.Error()}, time.Now()
+	case err != nil:
 		c.last.Error = grpcstatus.Convert(err).Message()
-	} else {
+	default:
 		c.last, c.at = reading[T]{Value: value}, time.Now()
 		// The same call may be slow once because of an election, which is no reason to rest.
-		cost := time.Since(began)
+		cost := time.Since(c.began)
 		rest, c.cost = min(max(rest, restFactor*min(cost, c.cost)), maxRest), cost
 	}
 	c.busy, c.due = false, time.Now().Add(rest)

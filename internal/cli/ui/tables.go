@@ -35,7 +35,7 @@ func indexTables(tables iter.Seq2[client.Table, error]) (*tableIndex, error) {
 	x := &tableIndex{states: map[string]int{}}
 	for t, err := range tables {
 		if err != nil {
-			return nil, err
+			return x, err
 		}
 		x.states[t.State]++
 		if t.Copies > 0 && t.Reason == "" {

@@ -12,6 +12,7 @@ import (
 	"crypto/subtle"
 	"embed"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 	"net/netip"
@@ -26,6 +27,9 @@ import (
 
 //go:embed page
 var page embed.FS
+
+// ErrUnconfirmed ends a list that is whole, but that the catalog could not confirm.
+var ErrUnconfirmed = errors.New("this list may be out of date")
 
 // Cluster is all that the page can ask of a cluster. Each call gives up by itself in an outage.
 type Cluster interface {

@@ -75,6 +75,22 @@ func TestAReadingIsStaleWhileTheNextHangs(t *testing.T) {
 	})
 }
 
+func TestAReadingThatNobodyAskedForIsNoSignOfAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := make(chan int)
+		defer close(answers)
+		c := newCached(t.Context(), func(context.Context) (int, error) { return <-answers, nil })
+		time.Sleep(time.Minute)
+		if r := c.get(); !r.Asking {
+			t.Errorf("as the page opens, it gets %+v", r)
+		}
+		time.Sleep(2 * patience)
+		if r := c.get(); r.Asking || !r.Stale {
+			t.Errorf("once the answer is late, it gets %+v", r)
+		}
+	})
+}
+
 func TestIsLoopback(t *testing.T) {
 	for address, want := range map[string]bool{"127.0.0.1:0": true, "[::1]:80": true, ":80": false, "0.0.0.0:80": false, "[::]:80": false, "192.0.2.1:80": false} {
 		if IsLoopback(address) != want {

@@ -134,3 +134,6 @@ export const date = (ms = 0) => new Date(ms).toISOString().replace(/\.\d+/, "");
  */
 export const tally = (states) =>
   Object.entries(states).sort((a, b) => b[1] - a[1]).map(([state, n]) => `${count(n)} ${state}`).join(", ");
+
+/** A reading older than this many seconds says so. */
+export const OLD = 5;

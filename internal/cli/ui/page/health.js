@@ -1,5 +1,5 @@
 // What `longshore status` says: the problems, and how old the backups and standbys are.
-import { byId, counted, el, figure, fill, named, pill, printable, since, span } from "./dom.js";
+import { byId, counted, el, figure, fill, named, OLD, pill, printable, since, span } from "./dom.js";
 import { describeLag, gaps, pills } from "./jobs.js";
 import { describeCoordinators } from "./nodes.js";
 
@@ -39,7 +39,12 @@ const notice = (tone, summary, advice) => el("div", `notice ${tone}`, el("p", ""
  * @param {number} silence seconds since the cluster last answered anything, or 0 if it just has. The status may be older, as it is read only while a page is open.
  */
 export function showProblems(reading, silence) {
-  byId("trouble").hidden = reading?.stale === false;
+  byId("trouble").hidden = Boolean(reading && (!reading.stale || reading.asking));
+  if (reading?.asking) {
+    fill(byId("verdict"));
+    fill(byId("coordinators"));
+    return fill(byId("problems"), el("p", "quiet", "Asking the cluster…"));
+  }
   if (!reading || reading.stale) {
     const trouble = silence ? `No answer from the cluster for ${span(silence)}.` : "The cluster's status is not current.";
     fill(byId("trouble"), reading ? trouble : "This page has lost its server.");
@@ -56,7 +61,8 @@ export function showProblems(reading, silence) {
   fill(byId("verdict"), problems.length ? pill(verdict(reading.value), tone(problems[0])) : "", frozen ? pill("frozen", "paused") : "");
   fill(byId("coordinators"), nodes.length ? describeCoordinators(nodes) : "");
   const notices = problems.map((p) => notice(tone(p), (p.needs_operator ? "" : "Note: ") + p.summary, `Next: ${p.next_step}`));
-  fill(byId("problems"), ...(notices.length ? notices : [el("p", "notice succeeded", "Nothing is wrong.")]));
+  const age = reading.age > OLD ? el("p", "quiet", `As of ${span(reading.age)} ago`) : "";
+  fill(byId("problems"), age, ...(notices.length ? notices : [el("p", "notice succeeded", "Nothing is wrong.")]));
 }
 
 /**

@@ -65,6 +65,7 @@ export function foremost(jobs, problems) {
     (job) => troubled.has(job.id),
     (job) => !standing(job) && unfinished(job),
     (job) => unfinished(job) && job.kind === "standby",
+    unfinished,
     () => true,
   ];
   const own = jobs.filter((job) => !job.standby);

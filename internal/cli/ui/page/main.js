@@ -1,6 +1,6 @@
 // Polls the server, and hands each part of its answers to the module that draws it.
 import { showShards, showThroughput } from "./charts.js";
-import { byId, field, printable, span } from "./dom.js";
+import { byId, field, OLD, printable, span } from "./dom.js";
 import { showPoints, showProblems, verdict } from "./health.js";
 import { foremost, headline, listJobs, showJob } from "./jobs.js";
 import { showNode, showNodes } from "./nodes.js";
@@ -8,7 +8,7 @@ import { showBusiest, showTables } from "./tables.js";
 
 /**
  * @template T
- * @typedef {{value: T | null, age: number, error: string, stale: boolean}} Reading
+ * @typedef {{value: T | null, age: number, error: string, stale: boolean, asking?: boolean}} Reading
  */
 /**
  * @typedef {object} Answer
@@ -21,8 +21,6 @@ import { showBusiest, showTables } from "./tables.js";
 
 const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
-/** A reading older than this many seconds says so. */
-const OLD = 5;
 
 /** The job that the user picked. Without one, the page shows the foremost. */
 let picked = "";
@@ -80,7 +78,7 @@ function showStatus(answer) {
 
   const { now, status, jobs, shards, history } = answer;
   const job = jobs.value?.find((j) => j.id === picked) ?? foremost(jobs.value ?? [], status.value?.problems ?? []);
-  const titles = status.stale ? ["No answer"] : [verdict(status.value), job && !jobs.stale && headline(job)];
+  const titles = status.asking ? [] : status.stale ? ["No answer"] : [verdict(status.value), job && !jobs.stale && headline(job)];
   document.title = [...titles, "Longshore"].filter(Boolean).join(" · ");
   if (status.value) {
     showPoints(status.value, now);

@@ -112,6 +112,27 @@ try {
     });
     await shows("#trouble", words);
   }
+  /** @param {(json: any) => void} change */
+  const answerWith = (change) =>
+    page.route("**/api/status*", async (route) => {
+      const json = await (await route.fetch()).json();
+      change(json);
+      await route.fulfill({ json });
+    });
+  await answerWith((json) => Object.assign(json.status, { age: 300, stale: true, asking: true }));
+  await shows("#problems", "Asking the cluster");
+  assert.ok(await page.locator("#trouble").isHidden());
+  await answerWith((json) => Object.assign(json.status, { age: 9, stale: false, asking: false }));
+  await shows("#problems", "As of 9s ago");
+
+  // A job that has ended does not displace a standing backup.
+  await answerWith((json) => {
+    json.jobs.value = [
+      { id: "standing", kind: "backup", state: "running", url: "s3://b/a", every_ms: 1000 },
+      { id: "done", kind: "backup", state: "succeeded", url: "s3://b/b" },
+    ];
+  });
+  await shows("#job h2", "standing");
   await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.deepEqual(problems, []);
 } finally {
