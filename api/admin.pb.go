@@ -4671,9 +4671,11 @@ func (x *RecoverCatalogRequest) GetForce() bool {
 }
 
 type RecoverCatalogResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each repository that now takes no points from the cluster, why not and what to do, in words.
+	StoppedBackups []string `protobuf:"bytes,1,rep,name=stopped_backups,json=stoppedBackups,proto3" json:"stopped_backups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverCatalogResponse) Reset() {
@@ -4704,6 +4706,13 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RecoverCatalogResponse) GetStoppedBackups() []string {
+	if x != nil {
+		return x.StoppedBackups
+	}
+	return nil
 }
 
 type BootstrapRequest struct {
@@ -6990,8 +6999,9 @@ const file_api_admin_proto_rawDesc = "" +
 	" \x01(\bR\x05empty\"`\n" +
 	"\x15RecoverCatalogRequest\x121\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1d.longshore.v1.CatalogRecoveryR\x04plan\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
-	"\x16RecoverCatalogResponse\"\x12\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"A\n" +
+	"\x16RecoverCatalogResponse\x12'\n" +
+	"\x0fstopped_backups\x18\x01 \x03(\tR\x0estoppedBackups\"\x12\n" +
 	"\x10BootstrapRequest\"N\n" +
 	"\x11BootstrapResponse\x12\x18\n" +
 	"\afounded\x18\x01 \x01(\bR\afounded\x12\x1f\n" +

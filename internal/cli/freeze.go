@@ -23,7 +23,8 @@ func newFreezeCommand(env *environment) *cobra.Command {
 
 Reads and backups go on. No table can be created, dropped, renamed or restored. That lasts through restarts, until unfreeze.
 
-First, while clients still write, each standing backup adds points until one has been quick, so that the next is too.`,
+First, while clients still write, each standing backup adds points until one has been quick, so that the next is too.
+If one cannot add a point, the freeze is refused.`,
 		Example: "  longshore freeze && longshore backup --repo s3://backups/main",
 		Args:    cobra.NoArgs,
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
@@ -39,7 +40,7 @@ First, while clients still write, each standing backup adds points until one has
 			return env.result(objectOf(reply), "The cluster is frozen, and has acknowledged no write since %s.", date(reply.FrozenUnixMs))
 		}),
 	}
-	command.Flags().BoolVar(&now, "now", false, "do not wait for standing backups first")
+	command.Flags().BoolVar(&now, "now", false, "do not wait for standing backups first, even if they fail")
 	return command
 }
 

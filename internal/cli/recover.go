@@ -137,7 +137,7 @@ func (a *admin) recoverEverywhere(ctx context.Context, request *api.RecoverReque
 			return risks, nil
 		}
 		if !parallel.Sleep(ctx, retryPause) {
-			return fail(fmt.Errorf("unavailable: no coordinator answered; at least one must be running:\n%w", errors.Join(errs...)))
+			return fail(fmt.Errorf("unavailable: no coordinator could do it:\n%w", errors.Join(errs...)))
 		}
 	}
 }

@@ -58,10 +58,15 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 		report = "`longshore status` names any node that it refuses."
 	}
 	request := &api.RecoverCatalogRequest{Plan: plan, Force: forced}
-	if _, err := ask(rpc.WithVoucher(ctx, a.folder), recoveryTimeout, a.RecoverCatalog, request); api.ReasonOf(err) == api.Reason_REASON_REFUSED {
+	reply, err := ask(rpc.WithVoucher(ctx, a.folder), recoveryTimeout, a.RecoverCatalog, request)
+	if api.ReasonOf(err) == api.Reason_REASON_REFUSED {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if err != nil {
 		return fmt.Errorf("outcome unknown: %w; it is safe to run the command again", err)
+	}
+	result = append(result, object{{"stopped_backups", append([]string{}, reply.StoppedBackups...)}}...)
+	for _, note := range reply.StoppedBackups {
+		report += "\n" + printable(note)
 	}
 	if plan.Empty {
 		return env.result(result, "The cluster has a new, empty catalog. %s", report)

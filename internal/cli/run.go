@@ -28,13 +28,19 @@ const (
 )
 
 // Main runs the process's command line and returns its exit status. The first interrupt cancels the
-// command's context, and a second ends the process.
+// command's context, and a second ends the process. A closing terminal only cancels it, since that may signal twice.
 func Main() int {
 	// A panic would exit with status 2, which service managers are told means bad usage and no
 	// restart. This makes it end the process with SIGABRT instead.
 	debug.SetTraceback("crash")
 	limits.FitRuntime()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx := context.Background()
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)

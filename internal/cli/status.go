@@ -53,8 +53,8 @@ func noLeader(a *admin, cause error) *api.Problem {
 	return &api.Problem{
 		Kind: "no_leader", Count: 1, Subjects: []string{"cluster"}, NeedsOperator: true,
 		Summary: "No leading coordinator answers: " + describe(cause),
-		NextStep: "If that names a step, take it. Otherwise check that at least two of the coordinators (" + strings.Join(a.coordinators, ", ") +
-			") run, and can reach each other and this machine. Tables that are in use keep serving meanwhile, if their nodes run.",
+		NextStep: "If that names a step, take it. Otherwise start any of the coordinators (" + strings.Join(a.coordinators, ", ") +
+			") that is down, and check that they can reach each other and this machine. Tables that are in use keep serving meanwhile, if their nodes run.",
 	}
 }
 

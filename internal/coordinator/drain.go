@@ -61,7 +61,7 @@ func (l *leader) checkRoomToDrain(name string) error {
 }
 
 // leftToDrain counts the shards of a node whose drain has begun. If the name is active again, that node
-// has been removed, and this one is its successor.
+// has been emptied, and this one is its successor on another disk.
 func (l *leader) leftToDrain(name string) (shards int64, draining bool) {
 	defer l.rlock()()
 	if l.view.Node(name).GetState() == pb.NodeRecord_ACTIVE {

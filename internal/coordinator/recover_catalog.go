@@ -146,8 +146,8 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 
 // RecoverCatalog implements api.AdminServer. Each call takes the next step, and the caller repeats it until the catalog serves.
 func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCatalogRequest) (*api.RecoverCatalogResponse, error) {
-	if _, err := c.confirmedOrMigrating(ctx); err == nil {
-		return &api.RecoverCatalogResponse{}, nil
+	if l, err := c.confirmedOrMigrating(ctx); err == nil {
+		return &api.RecoverCatalogResponse{StoppedBackups: l.backups.Stopped(ctx)}, nil
 	}
 	err := errors.New("the catalog is being recovered")
 	switch plan := request.GetPlan(); {

@@ -44,7 +44,9 @@ func (c *coordinator) notLeader() error {
 func (c *coordinator) explainStalls(ctx context.Context) {
 	for ; ctx.Err() == nil; parallel.Sleep(ctx, stallCheck) {
 		var note *string
-		if c.quorum.Leader() == "" {
+		if err := c.quorum.Unfounded(); err != nil {
+			note = new("this coordinator has no catalog: " + err.Error())
+		} else if c.quorum.Leader() == "" {
 			note = stallNote(c.quorum.Members(ctx))
 		} else if len(c.quorum.MissingWitnesses()) > 0 {
 			note = witnessNote(c.quorum.Members(ctx))

@@ -55,6 +55,9 @@ Each rule is followed by the bugs that taught it.
   - [`status` advised dropping a table that the last disk had whole](../bugs/advice-drops-a-whole-table.md)
   - [`status` advised emptying the data folder of a node that had been replaced](../bugs/stale-advice-names-a-successor.md)
   - [A backup whose folder was emptied gave advice that could not work](../bugs/emptied-backup-folder.md)
+  - [A drained node stayed drained on an empty folder](../bugs/emptied-node-stays-drained.md)
+  - [A new cluster waited for its third coordinator, and did not say so](../bugs/founding-hides-the-absent-coordinator.md)
+  - [After a restart, `status` called a returned node's old data the last copy](../bugs/sleeping-shards-alarm-over-a-returned-node.md)
 - **Judge a node by the orders that it gets done.** A verdict for each cause misses the next one. The rule must also end a job when half or all of the nodes are slow.
   - [One live node kept a restore from ever ending](../restore/failing-nodes.md)
   - [One failed handover kept a mended node failing](../bugs/failed-handover-keeps-a-node-failing.md)

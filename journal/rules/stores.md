@@ -71,6 +71,11 @@ Each rule is followed by the bugs that taught it.
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
   - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)
+- **Backups never stop in silence.** The command that stops them says so, `status` goes on saying it, and no outage begins for a backup that cannot be made.
+  - [After `recover --catalog`, backups stopped](../bugs/catalog-recovery-stops-backups.md)
+  - [`status` hid a cancelled standing backup or standby](../bugs/status-hides-cancelled-protection.md)
+  - [`freeze` stopped writes although no last backup could be made](../bugs/freeze-beside-a-failing-backup.md)
+  - [A command whose terminal closed left its hold behind](../bugs/hangup-leaves-a-hold.md)
 - **A store can change during a job.** On a retry, look its address up again, and read certificate authorities and credentials again.
   - [A job missed a store's failover, and a rotation of its keys](../restore/failing-stores.md)
 - **Each point can be right while the repository goes wrong.** Test jobs, clusters and prunes beside each other, and then check which point a restore would choose.

@@ -174,7 +174,7 @@ func (o *operator) awaitRejoined(name string, lasting ...string) {
 		for _, p := range decodeOne[struct {
 			Problems []struct{ Kind, Summary string } `json:"problems"`
 		}](status).Problems {
-			if slices.Contains(lasting, p.Kind) || p.Kind == "node_hot" { // busy clients of one shard cause that, whoever is present
+			if slices.Contains(lasting, p.Kind) || p.Kind == "node_hot" || p.Kind == "backups_stopped" { // the tests cause those, whoever is present
 				continue
 			}
 			// The tests hold one of the job's files back, which stalls and then pauses it.

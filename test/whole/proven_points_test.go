@@ -132,7 +132,12 @@ func (m *backupModel) maybeLose(s *standing) {
 func (m *backupModel) backUp(s *standing) {
 	m.maybeLose(s)
 	if freeze := [][]string{nil, nil, {"freeze"}, {"freeze", "--now"}}[m.Random.IntN(4)]; freeze != nil {
-		s.Run(freeze...)
+		if err := s.Start(freeze...).Err(); err != nil { // only the standing backup's damage may refuse it
+			if mentions(m.World, err.Error(), "the backup is incomplete", "freeze --now"); !m.damaged[m.repositories[0]] && !m.damaged[m.repositories[1]] {
+				m.Fatal(err)
+			}
+			s.Run("freeze", "--now")
+		}
 		defer s.Run("unfreeze")
 		if m.Random.IntN(2) == 0 { // the operator is slow
 			time.Sleep(time.Minute)
@@ -188,8 +193,10 @@ func TestATableFromAnotherProfilesStoreIsStoredAnew(t *testing.T) {
 func TestAFrozenBackupFindsEveryObject(t *testing.T) {
 	for name, lose := range map[string]func(*standing) string{
 		"before the freeze": func(s *standing) string {
-			defer s.Run("freeze")
-			return s.loseLastObject()
+			lost := s.loseLastObject()
+			refused(s.Start("freeze"), s.T, lost)
+			s.Run("freeze", "--now")
+			return lost
 		},
 		"before a freeze that skips the search": func(s *standing) string {
 			defer s.Run("freeze", "--now")
@@ -331,7 +338,8 @@ func TestAMoveAfterStoreTroubleLeavesNoTableBehind(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		aside := slices.MinFunc(s.holds(), func(a, b repository.Hold) int { return cmp.Compare(a.Attempt, b.Attempt) })
 		w.Store.SetFaults(emulator.Faults{Match: "data/" + aside.Owner, Errors: 1})
-		s.Run("freeze")
+		refused(s.Start("freeze"), w.T, "freeze --now")
+		s.Run("freeze", "--now")
 		s.Run("backup", "--repo", s.url, "--rate-limit", "2MB/s")
 		next.Run("job", "promote", "standby")
 		if !maps.EqualFunc(scanAll(next, ""), scanAll(s.Cluster, ""), maps.Equal) {

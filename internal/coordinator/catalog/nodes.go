@@ -71,6 +71,9 @@ func RemovedError(name string) error {
 		"and then empty its data folder to add it again", name)
 }
 
+// drainEndsVersion is the cluster version from which a drained node is active again once it starts on another disk.
+const drainEndsVersion = 7
+
 // register records a new run of a node. Its earlier reports can no longer seal a shard.
 func (c *Catalog) register(n *pb.NodeRecord) error {
 	old := c.nodes[n.Name]
@@ -90,6 +93,8 @@ func (c *Catalog) register(n *pb.NodeRecord) error {
 	}
 	if old.GetDisk() == n.Disk {
 		n.Keeps = old.GetKeeps()
+	} else if c.header.Version >= drainEndsVersion && len(c.Holding(n.Name).Shards) == 0 { // a drain that is under way goes on
+		n.State = pb.NodeRecord_ACTIVE
 	}
 	c.putNode(n)
 	if old != nil && old.Disk != n.Disk {

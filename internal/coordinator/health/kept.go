@@ -25,6 +25,7 @@ type Kept struct {
 	copies       []*pb.KeptCopy // one for each span of Keys
 	nodeDisk     uint64         // zero for a coordinator
 	since, heard time.Time
+	awake        time.Time // since when no copy has waited for a sleeping shard, which the slow sweep wakes in its turn
 }
 
 // NoteKept records what a process says that it keeps.
@@ -32,7 +33,7 @@ func (v *View) NoteKept(r *pb.DeletionRequest) {
 	if r.Name == "" { // it cannot open its disk
 		return
 	}
-	k := &Kept{Name: r.Name, SetAside: r.SetAside, copies: r.Kept, since: v.Now, heard: v.Now}
+	k := &Kept{Name: r.Name, SetAside: r.SetAside, copies: r.Kept, since: v.Now, heard: v.Now, awake: v.Now}
 	if n := v.Node(r.Name); n != nil && n.Disk == r.Disk {
 		if k.nodeDisk = n.Disk; r.Complete {
 			v.Status(n.Name).toldKept = true
@@ -43,7 +44,9 @@ func (v *View) NoteKept(r *pb.DeletionRequest) {
 		k.Keys = append(k.Keys, held.Keys.Span())
 	}
 	if old := v.kept[r.Disk]; old != nil && v.stillKept(old) {
-		k.since = old.since
+		if k.since = old.since; len(k.SetAside) > 0 || !v.anyAsleep(k.Keys) {
+			k.awake = old.awake
+		}
 	}
 	if v.kept == nil {
 		v.kept = map[uint64]*Kept{}
@@ -51,6 +54,17 @@ func (v *View) NoteKept(r *pb.DeletionRequest) {
 	if v.kept[r.Disk] = k; len(r.Kept)+len(r.SetAside) == 0 {
 		delete(v.kept, r.Disk)
 	}
+}
+
+func (v *View) anyAsleep(set keys.Set) bool {
+	for _, span := range set {
+		for s := range v.ShardsIn(span) {
+			if v.Asleep(s) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (v *View) stillKept(k *Kept) bool {
@@ -141,10 +155,10 @@ func (v *View) keptIn(disk uint64, span keys.Span) []*pb.KeptCopy {
 	return k.copies[from:to]
 }
 
-// KeptForLong returns, by name, what processes have kept for longer than an election explains.
+// KeptForLong returns, by name, what processes have kept for longer than an election or a sleeping shard explains.
 func (v *View) KeptForLong() []*Kept {
 	all := slices.SortedFunc(maps.Values(v.kept), func(a, b *Kept) int { return cmp.Compare(a.Name, b.Name) })
-	return slices.DeleteFunc(all, func(k *Kept) bool { return !v.stillKept(k) || !k.hasLasted() })
+	return slices.DeleteFunc(all, func(k *Kept) bool { return !v.stillKept(k) || k.heard.Sub(k.awake) <= electionTime })
 }
 
 // KeptCopy returns the node from whose kept copy a lost shard is to be recovered, because no member is known to have

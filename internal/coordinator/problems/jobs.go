@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 var jobChecks = []check{{
@@ -54,7 +56,45 @@ var jobChecks = []check{{
 	title: "Standing backups whose last prune failed",
 	next:  "Points go on being added, but the repository grows. Fix what is named, and the job prunes again by itself.",
 	find:  failedPrunes,
+}, {
+	kind:      "backups_stopped",
+	title:     "The last standing backup was cancelled, so later writes are in no backup",
+	next:      "Start another with `longshore backup --repo URL --every 1m`. This is shown until the next backup.",
+	automatic: true,
+	find:      stoppedBackups,
+}, {
+	kind:      "standby_cancelled",
+	title:     "Standbys that were cancelled, whose hidden tables keep their space and fall behind",
+	next:      "Follow again with `longshore job resume ID`, or delete the tables with `longshore job cancel ID --discard`.",
+	automatic: true,
+	find:      cancelledStandbys,
 }}
+
+// stoppedBackups finds nothing in a cluster that is frozen or follows another, as the old one is after a move.
+func stoppedBackups(f Facts) []subject {
+	if f.Frozen() || len(f.RunningStandbys())+len(f.RunningBackups()) > 0 {
+		return nil
+	}
+	var last *pb.JobRecord
+	for _, job := range f.View.Jobs() {
+		if job.Backup != nil && (job.State == pb.JobRecord_SUCCEEDED || catalog.HasPoints(job.Backup)) && job.EndedRevision >= last.GetEndedRevision() {
+			last = job
+		}
+	}
+	if last.GetState() != pb.JobRecord_CANCELLED {
+		return nil
+	}
+	return []subject{{last.Id, "since " + time.UnixMilli(last.Backup.Standing.Newest.GetTimeMs()).UTC().Format(time.RFC3339)}}
+}
+
+func cancelledStandbys(f Facts) (subjects []subject) {
+	for _, job := range f.Standbys() {
+		if job.State == pb.JobRecord_CANCELLED {
+			subjects = append(subjects, subject{name: job.Id})
+		}
+	}
+	return subjects
+}
 
 func damagedBackup(f Facts) []subject {
 	if job, damage := f.LastBackupsDamage(); damage != "" {

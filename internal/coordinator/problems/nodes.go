@@ -63,6 +63,14 @@ var nodeChecks = []check{{
 		return "for another " + f.Maintenance(name).Round(time.Second).String()
 	}),
 }, {
+	kind:      "node_drained",
+	title:     "Nodes that are drained, and neither hold replicas nor witness disks",
+	next:      "To retire one, run `longshore node remove NAME`. To use it again, start it on an empty folder, once any upgrade is finished and `longshore node drain NAME` returns without a warning.",
+	automatic: true,
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		return "", f.NodeVerdict(name).Is(health.NodeRetired)
+	}),
+}, {
 	kind:  "zone_away",
 	title: "Zones that are away",
 	next:  "Bring them back. Shards serve from the other zones, and their replicas are waited for much longer than one node's.",

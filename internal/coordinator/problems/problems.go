@@ -53,7 +53,7 @@ type check struct {
 	next  string // what to do
 	// nextIfTooFew, if set, takes the place of next while too few nodes are left for any repair.
 	nextIfTooFew string
-	// automatic says that the cluster deals with the problem, and needs no operator.
+	// automatic says that the problem needs no operator: the cluster deals with it, or an operator has chosen it.
 	automatic bool
 	// lacksRoom says that more disk space would end the problem.
 	lacksRoom bool

@@ -106,6 +106,7 @@ type Quorum struct {
 	working sync.Mutex              // held while Lead's work runs
 
 	absentNodes atomic.Pointer[[]string] // see ShareAbsentNodes
+	unfounded   atomic.Pointer[error]    // what the last try at founding a group returned
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

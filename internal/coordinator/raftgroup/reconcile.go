@@ -42,7 +42,9 @@ func (q *Quorum) reconcile() error {
 	}
 	roster, r := q.store.Roster(), q.replica.Load()
 	if roster == nil {
-		return q.found()
+		err := q.found()
+		q.unfounded.Store(&err)
+		return err
 	} else if q.onlyHearsay(roster) {
 		return q.store.changeGroup(nil)
 	}
@@ -88,13 +90,21 @@ func (q *Quorum) reconcile() error {
 	}
 }
 
+// Unfounded returns what keeps a coordinator that knows of no group from founding one, or nil.
+func (q *Quorum) Unfounded() error {
+	if err := q.unfounded.Load(); err != nil && q.store.Roster() == nil {
+		return *err
+	}
+	return nil
+}
+
 // found writes the first roster, if that falls to this coordinator.
 func (q *Quorum) found() error {
 	var founders []*quorumpb.Seat
 	for _, address := range q.listed {
 		answer := q.peers.outcome(address).answer
 		if answer == nil {
-			return fmt.Errorf("a new group needs all of the coordinators, and %s does not answer", address)
+			return fmt.Errorf("a new group needs all the coordinators, and %s does not answer; start it, with its own data folder if it still has one, and else an empty one", address)
 		}
 		if answer.Roster != nil {
 			return fmt.Errorf("it waits for %s to leave the former group", address)

@@ -1,6 +1,10 @@
 package backups
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +14,8 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // A copy of a cluster's disks has all that the original has stored, and may run beside it. What it lacks is the coordinators'
@@ -20,10 +26,40 @@ import (
 // locksInterval is how often the leader looks for coordinators whose locks have changed.
 const locksInterval = time.Second
 
+// ownerTimeout bounds how long [Runner.Stopped] waits for the stores.
+const ownerTimeout = 10 * time.Second
+
 // isOriginal reports whether the cluster runs on the disks that have recorded its positions in histories.
 // So does any that has yet to list its locks.
 func (rn *Runner) isOriginal() bool {
 	return len(rn.listedLocks()) == 0 || rn.isListed(rn.Lock) || rn.noteLocks(false) == nil && rn.isListed(rn.Lock)
+}
+
+// Stopped says what to do for each repository that the cluster was backing up to, if it cannot show that it is the original.
+// The advice depends on who owns the repository now, so it asks the stores, for a while.
+func (rn *Runner) Stopped(ctx context.Context) (notes []string) {
+	if rn.isOriginal() {
+		return nil
+	}
+	urls := map[string]bool{}
+	rn.Read(func(v *health.View) {
+		for _, job := range append(slices.Clone(v.RunningBackups()), v.LastBackup()) {
+			if r := job.GetBackup().GetRequest(); r.GetRepository() {
+				urls[r.Url] = true
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
+	for _, url := range slices.Sorted(maps.Keys(urls)) {
+		err := rn.WithStore(ctx, url, func(store objstore.RetryingStore) error { return rn.Author(url).CheckOwns(ctx, store) })
+		if errors.Is(err, repository.ErrNotOwner) {
+			notes = append(notes, pb.Sendable(fmt.Sprintf("Backups to %s have stopped: %v.", url, err)))
+		} else if err != nil {
+			notes = append(notes, fmt.Sprintf("Backups to %s have stopped. Once that can be read, `longshore backup --repo URL` says whether to take it over.", url))
+		}
+	}
+	return notes
 }
 
 func (rn *Runner) listedLocks() []*pb.CoordinatorLock {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"os/signal"
@@ -10,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestACopyReleasesItsHoldWhenItsTerminalCloses(t *testing.T) {
@@ -42,9 +39,7 @@ func TestACopyReleasesItsHoldWhenItsTerminalCloses(t *testing.T) {
 	o.eventually(func() error { return unless(copying.Load() && len(holds()) == 1, "the copy has not begun") })
 	o.must(c.cmd.Process.Signal(syscall.SIGHUP))
 	c.status()
-	var err error
 	if left := holds(); len(left) > 0 {
-		err = fmt.Errorf("it left %s", filepath.Base(left[0]))
+		t.Errorf("it left %s", filepath.Base(left[0]))
 	}
-	knownbug.Expect(t, "A command whose terminal closes leaves its hold behind", "it left copy-", err)
 }
