@@ -68,6 +68,7 @@ Each rule is followed by the bugs that taught it.
   - [Uploads signed a header that Google's S3 interface changes](../bugs/uploads-sign-accept-encoding.md)
 - **Work that is thrown away is not progress.** A retry counts only once it gets further than the last.
   - [A backup whose large files were refused ran for ever with no reason](../restore/other-clouds.md#what-the-tests-found)
+  - [`backups copy` never ended beside a standing backup that pruned](../bugs/copy-chases-a-pruning-source.md)
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
   - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)

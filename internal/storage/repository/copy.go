@@ -22,6 +22,9 @@ import (
 // rootTries bounds how often a copy stores a point's root. Each prune that had already chosen the point may delete it once.
 const rootTries = 4
 
+// sourceLooks bounds how often a copy lists the source because a prune has overtaken it. Each look has less to copy, unless the link is too slow.
+const sourceLooks = 16
+
 // ErrOntoItself means that a copy's two URLs lead to the same objects.
 var ErrOntoItself = errors.New("the source and the destination are the same place, so nothing was copied")
 
@@ -175,10 +178,11 @@ func (c *copier) openPresent(ctx context.Context) error {
 	return EachReadable(ctx, c.to, c.key, func(b *backup.Backup) { c.present[b.Point.ID] = b })
 }
 
-// copyPoints copies the source's points, also those that are set aside. One that is pruned under it may have been replaced by a newer one, so it then looks again.
+// copyPoints copies the source's points, also those that are set aside. One that is pruned under it may have been replaced by a newer one,
+// so it then looks again. Of the points that have come since the first look it wants only the last, or it might never catch up.
 func (c *copier) copyPoints(ctx context.Context) error {
-	var missed []string
-	for {
+	var first, missed []string
+	for range sourceLooks {
 		from, err := c.copyHistory(ctx)
 		if err != nil {
 			return err
@@ -186,11 +190,18 @@ func (c *copier) copyPoints(ctx context.Context) error {
 		if err := c.setAside(ctx, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return !from.SetAside(id) })); err != nil {
 			return err
 		}
-		wanted := from.listed
-		if i := slices.IndexFunc(missed, func(id string) bool { return slices.Contains(wanted, id) }); i >= 0 {
+		if i := slices.IndexFunc(missed, func(id string) bool { return has(from.listed, id) }); i >= 0 {
 			return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(missed[i]))
 		}
-		err = eachOf(ctx, c.from, c.key, c.notDone(wanted), func(id string, b *backup.Backup, err error) error {
+		if first == nil {
+			first = from.listed
+		}
+		passed, err := c.superseded(ctx, from, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return has(first, id) }))
+		if err != nil {
+			return err
+		}
+		wanted := slices.DeleteFunc(c.notDone(from.listed), func(id string) bool { return has(passed, id) })
+		err = eachOf(ctx, c.from, c.key, wanted, func(id string, b *backup.Backup, err error) error {
 			if err == nil {
 				err = c.copyPoint(ctx, b)
 			}
@@ -202,6 +213,26 @@ func (c *copier) copyPoints(ctx context.Context) error {
 			return nil
 		}
 	}
+	return fmt.Errorf("%w: the source has pruned even its newest points before they could be copied, %d times; "+
+		"keep them for longer, or `job pause` its standing backup meanwhile, and repeat the copy", ErrNoPoint, sourceLooks)
+}
+
+// superseded returns, in order, those of some of the source's points that no prune has to keep, since later ones stand in for them.
+func (c *copier) superseded(ctx context.Context, from *State, ids []string) (passed []string, _ error) {
+	var points []*backup.Point
+	partial := map[string]bool{}
+	err := eachOf(ctx, c.from, c.key, ids, readable(func(b *backup.Backup) {
+		if id := b.Point.ID; !from.unknown(id) {
+			points, partial[id] = append(points, b.Point), b.Missing.Count > 0
+		}
+	}))
+	kept := from.lastOfEachOwner(points, partial)
+	for _, p := range points {
+		if !kept[p.ID] {
+			passed = append(passed, p.ID)
+		}
+	}
+	return passed, err
 }
 
 // copyHistory has the destination's history cover the source's points, and returns the source's state.
