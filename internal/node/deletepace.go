@@ -24,12 +24,19 @@ const (
 
 var errDeletesTooFast = errors.New("deletes are arriving faster than its disk could free their log entries")
 
-// deletePace spaces a node's deletes.
-type deletePace struct{ bytes *budget.Limit }
+// deletePace spaces a node's deletes. A batch is admitted whole, and paid for afterwards. So large ones have a pace of their own,
+// or one of them would get every other delete refused for as long as that takes.
+type deletePace struct {
+	small, large *budget.Limit
+	// smallBytes is what the pace allows in a tenth of deleteTimeout.
+	smallBytes int64
+}
 
 func newDeletePace(volume int64) deletePace {
-	p := deletePace{new(budget.Limit)}
-	p.bytes.Set(volume/diskPerDeletedByte, false)
+	rate := volume / diskPerDeletedByte
+	p := deletePace{small: new(budget.Limit), large: new(budget.Limit), smallBytes: int64(float64(rate) * deleteTimeout.Seconds() / 10)}
+	p.small.Set(rate, false)
+	p.large.Set(rate, false)
 	return p
 }
 
@@ -41,7 +48,11 @@ func (p deletePace) wait(ctx context.Context, writes []keys.Write) error {
 			size += len(w.Key) - keys.PrefixLen + deleteOverhead
 		}
 	}
-	if size > 0 && !p.bytes.Admit(ctx, int64(size), deleteTimeout) {
+	limit := p.small
+	if int64(size) > p.smallBytes {
+		limit = p.large
+	}
+	if size > 0 && !limit.Admit(ctx, int64(size), deleteTimeout) {
 		return errDeletesTooFast
 	}
 	return nil

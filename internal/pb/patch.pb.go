@@ -287,7 +287,9 @@ type StageResponse struct {
 	// The node has just read or written bytes, or waits for a limit.
 	Active bool `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
 	// Only in the last message.
-	Staged        *Staged `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged *Staged `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	// The file is on its way to the partner. The node cannot tell how much of what it has sent has arrived.
+	Copying       bool `protobuf:"varint,4,opt,name=copying,proto3" json:"copying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *StageResponse) GetStaged() *Staged {
 		return x.Staged
 	}
 	return nil
+}
+
+func (x *StageResponse) GetCopying() bool {
+	if x != nil {
+		return x.Copying
+	}
+	return false
 }
 
 type Staged struct {
@@ -861,12 +870,13 @@ const file_internal_pb_patch_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x03(\v2\x13.longshore.v1.WriteR\x06writes\"X\n" +
 	"\rListedChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x121\n" +
-	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"|\n" +
+	"\x06slices\x18\x02 \x03(\v2\x19.longshore.internal.SliceR\x06slices\"\x96\x01\n" +
 	"\rStageResponse\x12\x1f\n" +
 	"\vstore_bytes\x18\x01 \x01(\x03R\n" +
 	"storeBytes\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\bR\x06active\x122\n" +
-	"\x06staged\x18\x03 \x01(\v2\x1a.longshore.internal.StagedR\x06staged\"\x8b\x02\n" +
+	"\x06staged\x18\x03 \x01(\v2\x1a.longshore.internal.StagedR\x06staged\x12\x18\n" +
+	"\acopying\x18\x04 \x01(\bR\acopying\"\x8b\x02\n" +
 	"\x06Staged\x121\n" +
 	"\x04file\x18\x01 \x01(\v2\x1d.longshore.internal.PatchFileR\x04file\x12>\n" +
 	"\x06deltas\x18\x02 \x03(\v2&.longshore.internal.Staged.DeltasEntryR\x06deltas\x127\n" +

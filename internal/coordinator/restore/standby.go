@@ -34,6 +34,9 @@ type StandbyNotes struct {
 	StoreBytes      int64
 }
 
+// StuckPatchTime is how long a committed patch must have been held up before a forced promotion gives it up.
+const StuckPatchTime = 20 * time.Second
+
 // ShownPoint returns the last point that a standby has applied whole.
 func ShownPoint(job *pb.JobRecord) string {
 	if catalog.Patching(job) {
@@ -93,6 +96,9 @@ func StandbyProgress(v *health.View, job *pb.JobRecord, notes StandbyNotes) *api
 	case notes.Phase != "":
 		if p.Phase = notes.Phase; v.Now.Sub(notes.Moved) > hinderedFor {
 			notes.Trouble = cmp.Or(notes.Obstacle, notes.Trouble)
+		}
+		if catalog.Patching(job) && notes.Obstacle != "" && v.Now.Sub(notes.Moved) >= StuckPatchTime {
+			notes.Trouble += fmt.Sprintf("; if that cannot be mended, `longshore job promote %s --now --force` opens its tables half changed", job.Id)
 		}
 	case p.Following.Promoted && notes.Load == nil:
 		if p.Phase = "promote"; notes.Breach != "" {

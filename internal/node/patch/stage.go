@@ -37,9 +37,10 @@ func (s *Server) Stage(r *pb.StageRequest, stream grpc.ServerStreamingServer[pb.
 	}
 	defer session.Close()
 	var copied atomic.Int64
+	var copying atomic.Bool
 	progress := func() *pb.StageResponse {
 		downloaded := session.Downloaded.Swap(0)
-		return &pb.StageResponse{StoreBytes: downloaded, Active: downloaded+copied.Swap(0) > 0}
+		return &pb.StageResponse{StoreBytes: downloaded, Active: downloaded+copied.Swap(0) > 0, Copying: copying.Load()}
 	}
 	var reporting sync.WaitGroup
 	staging, staged := context.WithCancel(stream.Context())
@@ -55,6 +56,7 @@ func (s *Server) Stage(r *pb.StageRequest, stream grpc.ServerStreamingServer[pb.
 	})
 	result, data, err := s.stage(staging, session, r)
 	if err == nil {
+		copying.Store(true)
 		err = s.send(staging, r, result.File, data, &copied)
 	}
 	staged()

@@ -19,6 +19,8 @@ import (
 const (
 	partFiles = 128
 	partBytes = 8 << 10
+	// tableEntryBytes is about what a table takes in a part, even if it has no file.
+	tableEntryBytes = 16
 	// Only so many streams read at once, so that a status call or a heartbeat
 	// never queues behind the thousands that open when a job starts.
 	listers = 4
@@ -120,7 +122,14 @@ func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send
 		return entry, nil
 	}
 	for _, t := range tables {
+		if size > partBytes {
+			if err := send(part); err != nil {
+				return err
+			}
+			part, size = &pb.ManifestPart{}, 0
+		}
 		part.Tables = append(part.Tables, &pb.TableFiles{Id: t.Id})
+		size += tableEntryBytes
 		next, left, expected := t.FirstFile, t.Files, &pb.Totals{}
 		if s.Content.Piece {
 			next, left = s.Content.FirstFile, s.Content.Files

@@ -157,7 +157,10 @@ func (r *round) ancestry(ctx context.Context, id, oldest string) (line []string,
 func (r *round) reach(ctx context.Context) error {
 	request, b := r.job.Request, r.target
 	tables, excluded, err := b.Select(ctx, r.manifestRequest(request, r.at).Selection)
-	if err != nil {
+	if errors.Is(err, backup.ErrNoMatch) && r.job.Point != "" { // applying it would leave the standby nothing
+		return fmt.Errorf("it has no table that the standby selects, as after a rename or a drop at the source, so %w; "+
+			"`longshore job promote %s --now` opens the point that it has", errLeftOut, r.job.Id)
+	} else if err != nil {
 		return err
 	}
 	if _, err := r.adoptRevocationsAt(ctx, request, r.at, request.AllowMissingRevocations); err != nil {

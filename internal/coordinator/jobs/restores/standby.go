@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -142,12 +143,28 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		if promote {
 			rn.allowCopy(was, r.FromCopy && !control.FromCopy)
 		}
-		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
+		command := stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})
+		if r.Force && rn.cannotFinishPatch(was) { // the first shows that the promotion is allowed, and the last opens the tables
+			giveUp := stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_LosePatch{LosePatch: was.Following.Patch}})
+			if err := rn.Propose(command); err != nil {
+				return nil, err
+			}
+			_ = rn.Propose(giveUp) // it is refused if the patch has been finished meanwhile
+		}
+		return []*pb.Command{command}, nil
 	})
 	if rn.Read(rn.startFollowers); err != nil || !cancel {
 		return err
 	}
 	return rn.Await(ctx, func(v *health.View) bool { return !v.Removing(job) && job.Following.Stage != pb.Following_DISCARDING })
+}
+
+// cannotFinishPatch reports whether a standby's committed patch has been held up for long, as by disks that another program has filled.
+func (rn *Runner) cannotFinishPatch(job *pb.JobRecord) bool {
+	rn.mu.Lock()
+	defer rn.mu.Unlock()
+	f := rn.followers[job.Number]
+	return catalog.Patching(job) && f != nil && f.notes.Phase == "patch" && f.notes.Obstacle != "" && time.Since(f.notes.Moved) >= restore.StuckPatchTime
 }
 
 // allowCopy notes whether a standby's next promotion may open the newest point of a copy.
