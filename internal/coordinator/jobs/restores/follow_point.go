@@ -16,6 +16,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -183,6 +184,9 @@ func (r *round) reach(ctx context.Context) error {
 		return r.startLoad(ctx)
 	}
 	apply := r.Apply
+	if err := jobs.Get(r, func(v *health.View) error { return checkHolders(v, apply.Files) }); err != nil {
+		return err // the next round stages them again
+	}
 	loaded := slices.ContainsFunc(r.held, func(h restore.Held) bool { return h.Id > r.job.Following.LastTable })
 	if r.at.point != r.job.Point || loaded || apply.Patch != 0 || len(apply.Leaving)+len(apply.Renamed) > 0 {
 		apply.Point, apply.Digest, apply.Selection = r.at.point, r.at.digest, describeSelection(request, int64(len(tables)), b.Summary.Tables, excluded)
