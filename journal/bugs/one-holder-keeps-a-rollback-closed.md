@@ -20,4 +20,4 @@ The same last check refuses to commit a switch whose estimate has passed `--max-
 
 **Cost.** With both holders of a file away, its groups are compared again whole. A file with one holder left is not copied again.
 
-**Tests.** `test/whole/rollback_holders_test.go`, and `TestNoSingleFaultStopsAnyKindOfJob`.
+**Tests.** `test/whole/rollback_holders_test.go`.

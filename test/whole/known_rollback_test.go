@@ -2,7 +2,6 @@ package whole_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,15 +9,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/test/whole"
 )
-
-// holdersOf returns the nodes of a shard.
-func holdersOf(c *whole.Cluster, shard *api.Shard) whole.Machines {
-	return c.Nodes().Where(func(m *whole.Machine) bool { return slices.Contains(shard.Replicas, m.Name) })
-}
-
-func patchHolders(c *whole.Cluster) whole.Machines {
-	return c.Nodes().Where(func(m *whole.Machine) bool { return len(patchFiles(m)) > 0 })
-}
 
 func TestARollbackKeepsItsProgressUnderANewLeader(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {

@@ -2,6 +2,7 @@ package whole_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,15 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/test/whole"
 )
+
+// holdersOf returns the nodes of a shard.
+func holdersOf(c *whole.Cluster, shard *api.Shard) whole.Machines {
+	return c.Nodes().Where(func(m *whole.Machine) bool { return slices.Contains(shard.Replicas, m.Name) })
+}
+
+func patchHolders(c *whole.Cluster) whole.Machines {
+	return c.Nodes().Where(func(m *whole.Machine) bool { return len(patchFiles(m)) > 0 })
+}
 
 // inSlowSwitch submits a rollback over slow links, and returns once it has begun to write its changes.
 func inSlowSwitch(c *whole.Cluster, url string, rate int64) {
@@ -109,10 +119,22 @@ func TestADiscardNamesOnlyTheTablesThatWereLeftClosed(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c, _, sound, gone := rollbackBesideALostShard(w, false)
 		c.Run("job", "cancel", "back", "--discard")
-		if reason := jobNamed(c, "back").Reason; !strings.Contains(reason, "t000") || strings.Contains(reason, sound[0]) {
+		if reason := jobNamed(c, "back").Reason; !strings.Contains(reason, "may be partly changed") || strings.Contains(reason, sound[0]) {
 			w.Errorf("%v have opened whole, and the job says: %s", sound, reason)
 		}
 		gone.Each((*whole.Machine).Start)
+	})
+}
+
+// holdersOfAFile returns the nodes that have one of a patch's files.
+func holdersOfAFile(c *whole.Cluster) whole.Machines {
+	all := patchHolders(c)
+	if len(all) == 0 {
+		return nil
+	}
+	name := filepath.Base(patchFiles(all[0])[0])
+	return all.Where(func(m *whole.Machine) bool {
+		return slices.ContainsFunc(patchFiles(m), func(path string) bool { return filepath.Base(path) == name })
 	})
 }
 
@@ -127,7 +149,7 @@ func TestARollbackClosesNoTableWhoseChangesAreOutOfReach(t *testing.T) {
 			watchJob(c, id, time.Minute, func(job *api.Job) bool { return job.BytesDone > 0 })
 			c.Run("job", "pause", id)
 			time.Sleep(3 * time.Second)
-			if holders := patchHolders(c); len(holders) == 2 && len(replicas.Without(holders)) >= 2 {
+			if holders := holdersOfAFile(c); len(holders) == 2 && len(replicas.Without(holders)) >= 2 {
 				holders.Each((*whole.Machine).Kill)
 				time.Sleep(20 * time.Second)
 				c.Run("job", "limit", id, "0")

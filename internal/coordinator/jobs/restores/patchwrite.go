@@ -182,7 +182,8 @@ func (f *patchWriter) writeFrom(ctx context.Context, file *pb.PatchFile, node st
 	ctx, leave := f.untilAway(ctx, node)
 	defer leave()
 	stream, err := pb.NewPatchesClient(conn).Apply(ctx)
-	progressed, left := time.Now(), 0
+	// Progress is a try without refusals, or one that has fewer batches left than any since.
+	progressed, fewest := time.Now(), 0
 	for request := (&pb.ApplyRequest{Patch: f.patch, Version: f.version, File: file}); err == nil; {
 		_ = stream.Send(request) // Recv has any error
 		var question *pb.ApplyResponse
@@ -197,19 +198,18 @@ func (f *patchWriter) writeFrom(ctx context.Context, file *pb.PatchFile, node st
 		if question.Trouble == "" {
 			obstacle = node + " waits for shards to take the point's changes"
 		}
-		if question.Trouble == "" || len(question.Spans) < left {
-			progressed = time.Now()
+		if question.Trouble == "" && fewest > 0 { // the first question follows no write
+			f.moved("", 0)
+		}
+		if question.Trouble == "" || len(question.Spans) < fewest {
+			progressed, fewest = time.Now(), len(question.Spans)
 		} else if time.Since(progressed) >= patience {
 			if f.refused != nil {
 				f.refused(question.Spans)
 			}
 			return errors.New(obstacle)
 		}
-		if question.Trouble == "" && left > 0 { // a try's first window may be one that was written before
-			f.moved("", 0)
-		}
 		f.hindered(obstacle)
-		left = len(question.Spans)
 		request = jobs.Get(f, func(v *health.View) *pb.ApplyRequest { return restore.Routes(v, f.writes, question.Spans) })
 	}
 	return causeOf(ctx, err)
