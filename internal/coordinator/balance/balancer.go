@@ -46,8 +46,9 @@ type Balancer struct {
 	nextZonePass time.Time            // when spreadZonesWhileLoading next looks
 	zonePassFrom uint64               // and at which shard it goes on
 
-	cutWanted time.Time           // since when a backup has waited for its cut, or zero
-	postponed map[uint64]struct{} // shards whose splits wait for that
+	cutWanted  time.Time           // since when a backup has waited for its cut, or zero
+	postponed  map[uint64]struct{} // shards whose splits wait for that, or for splitsFrom
+	splitsFrom time.Time           // see JobEnded
 
 	spreadLoadUntil time.Time            // see load.go
 	copyLoadFrom    time.Time            // likewise
@@ -107,7 +108,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	}
 	// A member that lags would have no replica of the right half, and so no vote there.
 	if middle := report.Sizes.GetMiddle(); middle != nil && s.WantsSplit(stored) && s.Published && !s.KeepSmall && v.Availability(s) == health.Complete && !v.Lags(s) {
-		if b.Holding(v) {
+		if b.postpones(v, s) {
 			b.postponed[s.Id] = struct{}{}
 			return nil
 		}

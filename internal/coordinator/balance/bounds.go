@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,7 +128,7 @@ func (c *census) breach(small int64) string {
 	if over, most := c.overfullFailing(); len(over) > 0 {
 		return fmt.Sprintf("%s is failing and still holds %d replicas, and the bound is %d", over[0].Name, over[0].holding, most)
 	}
-	return c.drainingBreach()
+	return cmp.Or(c.drainingBreach(), c.splitBreach())
 }
 
 // smallHaveNeighbours reports whether some small shard could ever be merged before another job ends.

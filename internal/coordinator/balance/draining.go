@@ -36,6 +36,16 @@ func (c *census) busiestDraining(count metric) (busiest *member, mean float64) {
 	return busiest, float64(sum) / float64(max(1, len(c.members)+len(c.draining)))
 }
 
+// skewBesideDrains returns the most replicas on a member, as a multiple of the mean with the draining nodes.
+func (c *census) skewBesideDrains() (skew float64) {
+	if draining, mean := c.busiestDraining(holding); draining != nil && mean > 0 {
+		for _, m := range c.members {
+			skew = max(skew, float64(m.holding)/mean)
+		}
+	}
+	return skew
+}
+
 // overfullFailing returns the failing nodes that hold more replicas than the balance bound allows, and that maximum.
 func (c *census) overfullFailing() (over []*member, most int) {
 	failing := c.holders(func(n *pb.NodeRecord) bool {
@@ -46,11 +56,21 @@ func (c *census) overfullFailing() (over []*member, most int) {
 	return slices.DeleteFunc(over, func(m *member) bool { return m.holding <= most }), most
 }
 
-// drainingBreach says, with the numbers, which draining node is over the balance bound's maximum, or is empty.
+// drainingBreach says, with the numbers, which node is over the balance bound's maximum once the draining ones count towards
+// the mean, or is empty. The end of the drains mends that, so nothing is moved for it.
 func (c *census) drainingBreach() string {
 	for _, count := range boundedCounts {
-		if m, mean := c.busiestDraining(count.metric); m != nil && count.of(m) > Most(mean, MaxSkew) {
-			return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", m.Name, count.of(m), Most(mean, MaxSkew))
+		m, mean := c.busiestDraining(count.metric)
+		if m == nil {
+			break
+		}
+		most := Most(mean, MaxSkew)
+		if count.of(m) > most {
+			return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", m.Name, count.of(m), most)
+		}
+		// The members must lead what the draining nodes may not.
+		if i := slices.IndexFunc(c.members, func(m *member) bool { return count.of(m) > most }); i >= 0 && !count.leadership {
+			return fmt.Sprintf("%s "+count.words+", and the bound is %d while %s is draining", c.members[i].Name, count.of(c.members[i]), most, m.Name)
 		}
 	}
 	return ""

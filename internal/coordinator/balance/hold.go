@@ -32,7 +32,7 @@ func (b *Balancer) tickHold(v *health.View) {
 		b.cutWanted = v.Now
 	}
 	for id := range b.postponed {
-		if v.Shard(id) == nil || !b.Holding(v) {
+		if v.Shard(id) == nil || !b.Holding(v) && !v.Now.Before(b.splitsFrom) {
 			delete(b.postponed, id)
 			v.Touch(id)
 		}

@@ -48,6 +48,7 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 		var command *pb.Command
 		if command, waits[job.Number] = finish(v, job, unready[job.Number], verdict); command != nil {
 			nameIdleNodes(r, job)
+			b.JobEnded(v)
 			r.Add(command)
 		}
 	}
