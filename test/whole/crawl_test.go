@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
@@ -34,7 +34,7 @@ func TestLateReplicasComeFromPeersWhileTheStoreCrawls(t *testing.T) {
 func TestLateReplicasUnderARateLimitComeFromPeersWhileTheStoreCrawls(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		c, _ := crawlOnceOpen(w, "--rate-limit", "100MB/s")
-		knownbug.Expect(w, "Late replicas can wait for a store that has all but stopped", "the job is running", unlessSucceeds(c, "job", 50*time.Second))
+		w.Must(unlessSucceeds(c, "job", 50*time.Second))
 	})
 }
 
@@ -43,7 +43,51 @@ func TestAStoreThatCrawlsIsNotTakenForFullLinks(t *testing.T) {
 		c, _ := crawlOnceOpen(w, "--source", "store")
 		time.Sleep(20 * time.Second)
 		if job := jobNamed(c, "job"); !strings.Contains(job.Bottleneck, "waiting for the store") {
-			knownbug.Expect(w, "A restore can say that the nodes' links are the limit while it waits for a slow store", "links are the limit", describeJob(job))
+			w.Must(describeJob(job))
+		}
+	})
+}
+
+func TestLateReplicasComeFromPeersWhileTheStoreCrawlsAfterRestarts(t *testing.T) {
+	for name, restarted := range map[string]func(*whole.Cluster) *whole.Machine{
+		"leader": leadingCoordinator,
+		"node":   func(c *whole.Cluster) *whole.Machine { return c.Nodes()[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				c, data := crawlOnceOpen(w)
+				m := restarted(c)
+				m.Kill()
+				m.Start()
+				w.Must(unlessSucceeds(c, "job", 50*time.Second))
+				c.Holds(data, "")
+			})
+		})
+	}
+}
+
+func TestALostReplicaLeavesAStoreThatBeginsToCrawlAndNoNodeIsBlamed(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		url, _ := w.Store.Generate("b", gen.Config{Tables: 24, Files: 96, Bytes: 96 << 20, UniformTables: true, UniformFiles: true, Seed: 1})
+		c := w.NewCluster("c", 6)
+		setRates(c.Nodes(), 2<<20)
+		c.Run("restore", url, "--id", "job", "--shard-size", "2MiB", "--ready-copies", "3", "--source", "store", "--detach")
+		watchJob(c, "job", time.Minute, func(job *api.Job) bool { return job.TablesDone >= 6 })
+		lost := c.Nodes()[0]
+		lost.Kill()
+		c.Start("node", "remove", lost.Name, "--yes")
+		if job := watchJob(c, "job", time.Minute, func(job *api.Job) bool { return job.LateReplicas > 0 }); job.LateReplicas == 0 {
+			w.Fatalf("no lost replica is loaded from the backup: %v", job)
+		}
+		w.Store.SetCaps(400<<10, 0)
+		for second := range 90 {
+			time.Sleep(time.Second)
+			if _, status, _ := c.Start("status").Wait(); strings.Contains(status, "is failing") {
+				w.Fatalf("%s", status)
+			}
+			if job := jobNamed(c, "job"); second > 40 && (job.LateReplicas > 0 || !strings.Contains(job.Bottleneck, "waiting for the store")) {
+				w.Fatalf("%d replicas are late; %v", job.LateReplicas, describeJob(job))
+			}
 		}
 	})
 }

@@ -287,6 +287,7 @@ func (v *View) loadHeldBack(n *Status, job uint64) bool {
 	outside := []pb.JobReport_Limit{pb.JobReport_STORE, pb.JobReport_PEERS, pb.JobReport_CLIENTS, pb.JobReport_COORDINATOR}
 	// A disk that refuses files causes trouble and retries too.
 	storeFails := (report.GetTrouble() != "" || v.Now.Sub(v.Flow(job).Retried) < schedule.Memory) && report.GetLimit() != pb.JobReport_DISK
+	storeFails = storeFails || report.GetCrawls() && v.Flow(job).StoreCrawls()
 	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || storeFails || slices.Contains(outside, report.GetLimit())
 }
 

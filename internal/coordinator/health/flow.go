@@ -34,6 +34,7 @@ type Flow struct {
 	lateLeft     int64          // the part of Left that is in sealed shards
 	first        first
 	sharing      sharing
+	crawlers     crawlers
 
 	steps     schedule.Meter // of the leader: see stepsOf
 	stepsDone int64
@@ -276,6 +277,13 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 
 // setJobs replaces a node's reports on jobs, which say what it will copy from peers.
 func (v *View) setJobs(n *Status, jobs map[uint64]*pb.JobReport) {
+	for job, report := range jobs {
+		if n.RescueLeft(job) > 0 && Troubled(report) && !Troubled(n.Jobs[job]) {
+			v.touchAll(n.name) // its shards may need other rescuers
+		}
+	}
+	v.countCrawlers(n.Jobs, -1)
+	v.countCrawlers(jobs, 1)
 	v.recountReads(n, func() { n.Jobs = jobs })
 }
 

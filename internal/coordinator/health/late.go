@@ -47,7 +47,12 @@ func (v *View) awaitsBackup(s *pb.Shard) bool {
 // Under a rate limit that could take as long as the job. A node that the store then fails asks for a snapshot by itself.
 func (v *View) MayLoad(node string, s *pb.Shard) bool {
 	job := v.Job(s.Job)
-	return v.Active(job) && job.RateLimit == 0 && v.Status(node).Jobs[s.Job].GetTrouble() == ""
+	return v.Active(job) && job.RateLimit == 0 && !Troubled(v.Status(node).Jobs[s.Job]) && !v.Flow(s.Job).StoreCrawls()
+}
+
+// Troubled reports whether a node gets nowhere with the backup, by its report on a job, which may be nil.
+func Troubled(report *pb.JobReport) bool {
+	return report.GetTrouble() != "" || report.GetStoreError() != "" || report.GetCrawls()
 }
 
 // StoreKeepsUp reports whether a peer could not fill a node's replica of s much sooner than the backup: the node's own disk or

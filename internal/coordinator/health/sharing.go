@@ -83,7 +83,6 @@ func (v *View) noteIntake(job uint64, n *Status, was, now *pb.Intake) {
 	if shards > 0 && float64(shards*connectBytes) <= connectShare*float64(f.Left-f.lateLeft) {
 		sample.Left = f.Left / nodes
 	}
-	sample.OnlyLate = f.Loading == 0 && v.Job(job).GetRateLimit() == 0 && 2*len(s.nodes) > len(v.Usable())
 	s.chooser.Tick(sample)
 	*s = sharing{chooser: s.chooser}
 }

@@ -74,13 +74,16 @@ func limitShown(report *pb.JobReport) pb.JobReport_Limit {
 func bottleneck(v *health.View, job *pb.JobRecord) string {
 	flow, nodes := v.Flow(job.Number), working(v, job)
 	var usual pb.JobReport_Limit // what most nodes say limits them
-	counts, rateLimited := map[pb.JobReport_Limit]int{}, false
+	counts, rateLimited, crawling := map[pb.JobReport_Limit]int{}, false, 0
 	for _, name := range nodes {
 		report := v.Status(name).Jobs[job.Number]
 		if report.GetTrouble() != "" {
 			return name + ": " + report.Trouble
 		}
 		rateLimited = rateLimited || report.GetRateLimited()
+		if report.GetCrawls() {
+			crawling++
+		}
 		if limit := limitShown(report); limit != pb.JobReport_NONE {
 			if counts[limit]++; counts[limit] > counts[usual] {
 				usual = limit
@@ -98,6 +101,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return units.Some(absent) + " away; other nodes take the work unless that ends soon"
 	case v.Now.Sub(flow.Throttled) < schedule.Recent:
 		return "the store is throttling"
+	case flow.StoreCrawls() && 2*crawling > len(nodes) && snapshots == "":
+		return limitWords[pb.JobReport_STORE] + ", which sends far less than it did"
 	case job.RateLimit > 0 && rateLimited && (usual == pb.JobReport_NONE || waits(usual)):
 		return "held to the job's rate limit"
 	case leaderLimits(v, job):

@@ -12,12 +12,12 @@ func stepLate(v *health.View, s *pb.Shard) (commands []*pb.Command) {
 	if s.State != pb.Shard_SEALED || !s.HasLate() {
 		return nil
 	}
-	usual, rescuer := urgency(v, s), rescuerOf(v, s)
+	usual, rescuers := urgency(v, s), rescuersOf(v, s)
 	for _, r := range s.Members() {
 		update := &pb.UpdateLate{Shard: s.Id, Replica: r.Id, Urgency: usual}
 		if v.Report(s, r).GetFilled() {
 			update.Filled, update.Urgency = true, pb.Urgency_URGENCY_LATER
-		} else if r == rescuer {
+		} else if slices.Contains(rescuers, r) {
 			update.Urgency = pb.Urgency_URGENCY_NOW
 		} else if r.Joiner {
 			update.Urgency = pb.Urgency_URGENCY_SOON // its shard is unsettled until it has loaded
@@ -43,24 +43,31 @@ func urgency(v *health.View, s *pb.Shard) pb.Urgency {
 	return pb.Urgency_URGENCY_LATER
 }
 
-// rescuerOf returns the late replica that is to load at once because its shard has no data to serve, or nil.
+// rescuersOf returns the late replicas that are to load at once because their shard has no data to serve. One is enough, until
+// it has trouble. It stays chosen then, since only a node that tries can show that its trouble has ended.
 // Shards choose differently, so that after the loss of a zone each of the others loads half.
-func rescuerOf(v *health.View, s *pb.Shard) *pb.Replica {
+func rescuersOf(v *health.View, s *pb.Shard) []*pb.Replica {
 	if !v.LacksData(s) {
 		return nil
 	}
-	var able, untroubled []*pb.Replica
+	var able, chosen, untroubled []*pb.Replica
 	for _, r := range s.Members() {
-		if r.Late && !r.Joiner && v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
-			if able = append(able, r); v.Status(r.Node).Jobs[s.Job].GetTrouble() == "" {
-				untroubled = append(untroubled, r)
-			}
+		if !r.Late || r.Joiner || v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
+			continue
+		}
+		able = append(able, r)
+		if r.Urgency == pb.Urgency_URGENCY_NOW {
+			chosen = append(chosen, r)
+		}
+		if !health.Troubled(v.Status(r.Node).Jobs[s.Job]) {
+			untroubled = append(untroubled, r)
 		}
 	}
-	if len(untroubled) > 0 {
-		able = untroubled
-	} else if len(able) == 0 {
-		return nil
+	switch {
+	case len(chosen) == 0 && len(untroubled) > 0:
+		return []*pb.Replica{untroubled[s.Id%uint64(len(untroubled))]}
+	case slices.ContainsFunc(chosen, func(r *pb.Replica) bool { return slices.Contains(untroubled, r) }):
+		return chosen
 	}
-	return able[s.Id%uint64(len(able))]
+	return able
 }

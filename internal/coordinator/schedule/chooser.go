@@ -42,11 +42,6 @@ const (
 	// They then use the store as well, until it has been busy again for looseTime. After a plain gain it would add little.
 	idleShare = 0.75
 	looseTime = 2 * time.Second
-
-	// With only late replicas left, no trial is possible. A store that has then given crawlShare of the job's best rate for
-	// crawlTime is as good as down, so they ask for snapshots for spareTime, after which it gets another chance.
-	crawlShare           = 0.1
-	crawlTime, spareTime = 15 * time.Second, 30 * time.Second
 )
 
 // Intake sums what some nodes received while they had downloads.
@@ -71,8 +66,6 @@ type Sample struct {
 	Zones map[string]Intake
 	// Left is the bytes that the mean node has yet to load. It is zero if no trial is possible, or worth its connections.
 	Left int64
-	// OnlyLate says that most nodes are loading, all of it for sealed shards, and under no rate limit.
-	OnlyLate bool
 }
 
 // without returns the sample less some zones, unless it has no others.
@@ -130,30 +123,10 @@ type verdict struct {
 	plain   bool     // see plainGain
 }
 
-// crawl watches for a store that all but stops once every shard is sealed.
-type crawl struct {
-	best   float64 // of the mean node's rates
-	lasted time.Duration
-}
-
-func (c *crawl) sparesStore() bool { return c.lasted >= crawlTime }
-
-func (c *crawl) tick(s Sample, all Intake) {
-	c.best = max(c.best, all.rate())
-	crawls := s.OnlyLate && all.waits() && all.rate() < crawlShare*c.best
-	if (crawls || c.sparesStore()) && c.lasted < crawlTime+spareTime {
-		c.lasted += s.Time
-	} else {
-		c.lasted = 0
-	}
-}
-
 // Chooser decides whether a job's replicas share downloads. A full store looks like full links, so it makes a trial: if
 // copying from peers as well brings in more bytes, for the job or for a zone that was behind, the store or that zone's path
 // to it was the limit. The rates are sums over many nodes, so that one node's read-back or busy moment decides nothing.
 type Chooser struct {
-	crawl crawl
-
 	verdict  verdict
 	wait     time.Duration // before it is checked
 	phase    phase
@@ -197,8 +170,6 @@ func (c *Chooser) OrderIn(zone string) pb.Sharing {
 
 func (c *Chooser) order(sharing bool) pb.Sharing {
 	switch {
-	case c.crawl.sparesStore():
-		return pb.Sharing_SHARING_FULLY
 	case sharing && c.phase == measuring:
 		return pb.Sharing_SHARING_PAUSED
 	case sharing && c.loose > 0:
@@ -217,7 +188,6 @@ func (c *Chooser) order(sharing bool) pb.Sharing {
 func (c *Chooser) Tick(s Sample) {
 	c.spent += s.Time
 	all, now, thin := s.sum()
-	c.crawl.tick(s, all)
 	copied, storeRate := float64(all.Peers)/all.Time.Seconds(), float64(all.Store)/s.Time.Seconds()
 	worth := float64(s.Left) > now.all*leastLeft.Seconds()
 	if 2*all.Waiting >= all.Time {
@@ -250,7 +220,7 @@ func (c *Chooser) Tick(s Sample) {
 			c.loose = looseTime
 		}
 		if worth && (c.spent >= c.wait || c.fallen >= fallenTime) {
-			*c = Chooser{crawl: c.crawl, verdict: c.verdict, wait: c.wait, halfIdle: c.halfIdle}
+			*c = Chooser{verdict: c.verdict, wait: c.wait, halfIdle: c.halfIdle}
 		}
 	}
 }

@@ -185,28 +185,6 @@ func TestNodesThatWaitForHalfOfTheirTimeGetATrialOnlyIfThatLasts(t *testing.T) {
 	}
 }
 
-func TestLateReplicasDoNotWaitForAStoreThatCrawls(t *testing.T) {
-	for name, c := range map[string]struct {
-		bytes          int64
-		waiting        time.Duration
-		onlyLate, want bool
-	}{
-		"a store that crawls": {1e5, time.Second, true, true},
-		"one at a fifth":      {2e6, time.Second, true, false},
-		"disks that crawl":    {1e5, 0, true, false},
-		"a few slow nodes":    {1e5, time.Second, false, false},
-	} {
-		var chooser Chooser
-		chooser.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"": {Store: 1e7, Time: time.Second}}})
-		for at := time.Second; at < crawlTime+spareTime+5*time.Second; at += time.Second {
-			chooser.Tick(Sample{Time: time.Second, Zones: map[string]Intake{"": {Store: c.bytes, Time: time.Second, Waiting: c.waiting}}, OnlyLate: c.onlyLate})
-			if spared := chooser.Order() == pb.Sharing_SHARING_FULLY; spared != (c.want && at >= crawlTime && at <= crawlTime+spareTime) {
-				t.Fatalf("with %s, %v after %v", name, chooser.Order(), at)
-			}
-		}
-	}
-}
-
 func TestNoTrialIsMadeNearTheEnd(t *testing.T) {
 	var c Chooser
 	for range 10 {

@@ -231,7 +231,9 @@ func (r *replica) unsupplied(place int, now time.Time) bool {
 			}
 		}
 	}
-	return j.order.Cancelled || r.damage != nil || r.failures.lasts(now) || j.failed(place, now)
+	// A shard that is short of a copy waits neither for its turn, nor because the job was told to read the store.
+	needed := r.urgency() == pb.Urgency_URGENCY_SOON && j.crawl.lasts()
+	return needed || j.order.Cancelled || r.damage != nil || r.failures.lasts(now) || j.failed(place, now)
 }
 
 // lateTrouble names the damage that keeps one of a job's shards from having any data, or is empty.

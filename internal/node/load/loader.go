@@ -81,10 +81,11 @@ type Loader struct {
 	behind struct{ shards, bytes, long int64 }
 	unread int64 // bytes that are being read back, or wait to be
 
-	window pace.Window
-	slack  bool    // the window has had room since the last tick
-	inflow float64 // recent bytes a second, from stores and peers
-	spare  spare
+	window      pace.Window
+	slack       bool    // the window has had room since the last tick
+	inflow      float64 // recent bytes a second, from stores and peers
+	storeInflow float64 // those from stores
+	spare       spare
 
 	alarm                     *time.Timer
 	alarmAt, ticked, reported time.Time

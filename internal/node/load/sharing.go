@@ -43,7 +43,7 @@ func (s *sharing) tick(t sample, limit pb.JobReport_Limit) {
 	if !t.Hungry && (s.ordered == pb.Sharing_SHARING_LOOSELY || s.ordered == pb.Sharing_SHARING_PAUSED && !ownLimit) {
 		s.unaided = true
 	}
-	if s.micros += t.Time.Microseconds(); (t.Hungry || t.AskedForAll) && (limit == pb.JobReport_LINK || limit == pb.JobReport_STORE) {
+	if s.micros += t.Time.Microseconds(); t.Hungry && (limit == pb.JobReport_LINK || limit == pb.JobReport_STORE) {
 		s.waitingMicros += t.Time.Microseconds()
 	}
 }
@@ -80,7 +80,10 @@ func (j *job) shares() bool {
 }
 
 // sparesStore reports whether late replicas of sealed shards are better sent as snapshots. That is never undone, so it takes
-// the word of the operator or of the store itself, or a gain that leaves the leader no doubt.
+// the word of the operator or of the store itself, a gain that leaves the leader no doubt, or a long crawl.
 func (j *job) sparesStore() bool {
+	if j.runs() && j.crawl.lasts() && j.order.Source != api.Source_SOURCE_STORE {
+		return true
+	}
 	return j.storeLimits() && (j.order.Source == api.Source_SOURCE_PEERS || j.throttle.Rate() > 0 || j.mode() == pb.Sharing_SHARING_FULLY)
 }
