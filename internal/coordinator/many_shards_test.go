@@ -171,7 +171,7 @@ func (*modelCluster) Group() uint64 { return 1 }
 // restore runs a job to its end. It passes each second's progress to watch, and returns the last.
 func (c *modelCluster) restore(shards int, watch func(*api.Job)) *api.Job {
 	const size = 2000
-	tables, split := make([]backup.Table, shards), plan.Split{ShardSize: size, Sections: []int{shards}}
+	tables, split := make([]backup.Table, shards), plan.Split{Version: plan.Version, ShardSize: size, Sections: []int{shards}}
 	for i := range tables {
 		tables[i] = backup.Table{Name: fmt.Sprintf("table-%08d", i*7919%shards), StoredBytes: size, FirstFile: int64(i), Files: 1}
 		split.Shards = append(split.Shards, plan.Shard{FirstTable: i, Tables: 1, Stored: size, Logical: size, Files: 1})

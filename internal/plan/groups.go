@@ -69,7 +69,7 @@ func (s *Splitter) appendGrowing(split *Split, groups []group) {
 	grouped := slices.ContainsFunc(s.tables, func(t Table) bool { return t.Grouped })
 	rest := sum(groups)
 	var packed int64
-	for l := (limits{size: SmallBytes, allowSmall: s.allowSmall}); grouped && s.nodes > 0 && l.size < s.size; l.size *= 2 {
+	for l := s.withSize(SmallBytes); grouped && s.nodes > 0 && l.size < s.size; l.size *= 2 {
 		var step amount
 		count := 0
 		for ; count < len(groups) && packed+step.stored < 2*shardsPerStep*int64(s.nodes)*l.size; count++ {

@@ -71,9 +71,13 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 	if o.Nodes > 0 {
 		firstSize = min(size, max(first/int64(o.Nodes*firstPerNode), leastFirstSize))
 	}
+	rules := limits{allowSmall: o.AllowSmall, version: Version}
+	if o.Version == FifthReleasesVersion {
+		rules.version = o.Version
+	}
 	return &Splitter{
-		first:   limits{size: max(firstSize, 1), allowSmall: o.AllowSmall},
-		limits:  limits{size: max(size, 1), allowSmall: o.AllowSmall},
+		first:   rules.withSize(firstSize),
+		limits:  rules.withSize(size),
 		bound:   bound,
 		nodes:   o.Nodes,
 		tables:  tables,
@@ -178,6 +182,7 @@ func (s *Splitter) Finish() Split {
 	}
 
 	split := Split{
+		Version:   s.version,
 		ShardSize: s.size,
 		Sections:  []int{tables[firstDivided] + tables[firstWhole], tables[laterWhole], tables[laterDivided]},
 		Groups:    len(s.groups),

@@ -60,12 +60,21 @@ func SplitOptions(r *api.RestoreRequest, nodes int) plan.Options {
 	return plan.Options{ShardSize: r.ShardSize, Nodes: nodes, AllowSmall: r.Policy.GetAllowSmallShards()}
 }
 
+// Planner returns the plan.Version for a new job, which every coordinator of a cluster at the given version can finish.
+func Planner(clusterVersion uint32) uint32 {
+	const sixthRelease = 6
+	if clusterVersion < sixthRelease {
+		return plan.FifthReleasesVersion
+	}
+	return plan.Version
+}
+
 // NewJob returns the coarse plan: all that a later leader needs, with the
 // manifest, to make the same split again.
 func NewJob(r *api.RestoreRequest, digest []byte, nodes int, split plan.Split) *pb.JobRecord {
 	job := &pb.JobRecord{
 		Id: r.Id, Request: r, RateLimit: r.RateLimit, Prefer: r.Prefer, Digest: digest,
-		Planner: plan.Version, ShardSize: split.ShardSize, PlannedNodes: int32(nodes), Shards: int64(len(split.Shards)),
+		Planner: split.Version, ShardSize: split.ShardSize, PlannedNodes: int32(nodes), Shards: int64(len(split.Shards)),
 	}
 	if r.GroupBy != "" {
 		job.Groups = int64(split.Groups)
@@ -83,16 +92,16 @@ func NewJob(r *api.RestoreRequest, digest []byte, nodes int, split plan.Split) *
 
 // CheckSplit refuses a split that is not the one that the job was opened with.
 func CheckSplit(job *pb.JobRecord, split plan.Split) error {
-	if job.Planner != plan.Version || job.ShardSize != split.ShardSize || job.Shards != int64(len(split.Shards)) {
+	if job.Planner != split.Version || job.ShardSize != split.ShardSize || job.Shards != int64(len(split.Shards)) {
 		return fmt.Errorf("another version began this job's plan; cancel the job and start it again")
 	}
 	return nil
 }
 
-// Outdated reports whether an earlier planner began a job, and did not write all its tables. [CheckSplit] will never let it
+// Outdated reports whether a planner from before the fifth release's began a job, and did not write all its tables. [CheckSplit] will never let it
 // go on. Until it ends it holds names that it will never restore: every name, if it has no hashes.
 func Outdated(job *pb.JobRecord) bool {
-	return job.Planner < plan.Version && job.TablesWritten < job.Tables
+	return job.Planner < plan.FifthReleasesVersion && job.TablesWritten < job.Tables
 }
 
 // Cancel returns the commands that cancel the running jobs that are [Outdated], and that remove the next piece of those being cancelled.

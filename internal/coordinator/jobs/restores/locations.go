@@ -49,6 +49,7 @@ type located struct {
 	only   func(name string) bool // as in manifest.Request
 	// followed says that a standby has begun with an earlier point, so its patterns need no longer all match.
 	followed bool
+	planner  uint32 // the plan.Version that its job began with, or zero for a new job
 	// home is where the repository's owner adds points, if atHome is set. Otherwise it is the first of urls, which may all lag.
 	home       manifest.Identity
 	atHome     bool
