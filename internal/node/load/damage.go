@@ -182,17 +182,35 @@ func (d *download) blame(failed failure, now time.Time) {
 	}
 	d.noteStuck(failed.piece, now)
 	if h.damage, h.unexplained = "", true; !isFlaw {
+		d.blamePath(failed, failed.err)
 		return
 	}
 	if e.add(wrong, now, failed.at.root.failed) && h.rechecked {
 		h.damage = wrong
 	}
 	if h.unexplained = e.varies; e.varies {
-		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", failed.err))
+		err := fmt.Errorf("the store gives different wrong answers; check it and the network: %w", failed.err)
+		j.failures.add(now, err)
+		d.blamePath(failed, err)
 	}
 	if len(f.histories) == len(j.locations) && !slices.ContainsFunc(f.histories, func(h *history) bool { return h.damage == "" }) {
 		j.failures = storeFailures{}
 		d.condemn(f, wrong)
+	}
+}
+
+// blamePath counts a failure that is no step towards proving damage against this node's path to the store, if it is a whole
+// file's. Bytes from that path may also be why a peer's copy of the file was distrusted, so the peers get another chance.
+func (d *download) blamePath(failed failure, err error) {
+	if !failed.hashed {
+		return
+	}
+	d.job.corruption.wrong(err)
+	if f := failed.file; f.distrusted {
+		f.distrusted = false
+		for _, p := range slices.Clone(d.peers) {
+			d.forget(p) // a new watch learns again which files it has
+		}
 	}
 }
 

@@ -320,7 +320,11 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		f.distrusted = f.distrusted || f.copied
+		fromBadPath := f.copied && f.source != nil && d.job.corruption.verdict() != nil
+		if fromBadPath {
+			err = d.job.corruption.verdict()
+		}
+		f.distrusted = f.distrusted || f.copied && !fromBadPath
 		if f.written, f.copied = 0, false; f.distrusted {
 			f.heldBy = 0
 		}
@@ -328,10 +332,16 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 		f.source, f.mixed = nil, false
 		d.fetched.Add(-f.Size)
 		l.fail(d, failure{piece: piece{f, 0, f.Size}, err: err, at: at, hashed: true}, time.Now())
+		if fromBadPath {
+			return nil // a peer that sent the rest is not to blame
+		}
 		return err
 	}
 	if q != nil {
 		d.job.failures, q.at.failures = storeFailures{}, 0
+	}
+	if !f.copied {
+		d.job.corruption.right()
 	}
 	f.checked = true
 	if d.settle(f); q != nil && d.requests == 0 && !d.wants() {

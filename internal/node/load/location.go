@@ -61,6 +61,7 @@ func (j *job) setLocations(urls []string) {
 	}
 	if !slices.Equal(locations, j.locations) {
 		j.locations, j.failures, j.throttle = locations, storeFailures{}, pace.Throttle{}
+		j.corruption = corruption{}
 	}
 }
 

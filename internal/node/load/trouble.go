@@ -36,7 +36,28 @@ func (j *job) cutOff(now time.Time) error {
 	case j.failures.errors.lasts(now) && !errors.Is(j.failures.errors.last, objstore.ErrThrottled):
 		return j.failures.errors.last
 	}
-	return nil
+	return j.corruption.verdict()
+}
+
+// corruption weighs the whole files that came from the store wrong, for no reason that lies in the backup, against those
+// that came right. Their bytes arrive like any others, so no streak of failures would show it.
+type corruption struct {
+	excess int // of wrong files, up to twice corruptFiles
+	last   error
+}
+
+// corruptFiles is the excess from which the store counts as serving nothing.
+const corruptFiles = 3
+
+func (c *corruption) wrong(err error) { c.excess, c.last = min(c.excess+1, 2*corruptFiles), err }
+func (c *corruption) right()          { c.excess = max(c.excess-1, 0) }
+
+// verdict returns the last wrong file's error if the path to the store is useless, or nil.
+func (c *corruption) verdict() error {
+	if c.excess < corruptFiles {
+		return nil
+	}
+	return c.last
 }
 
 // storeError says why the node cannot read the store, if peers make up for that.
@@ -61,6 +82,8 @@ func (j *job) trouble(now time.Time) string {
 		return j.failures.stalled().Error()
 	case j.failures.errors.lasts(now):
 		return j.failures.errors.last.Error()
+	case j.corruption.verdict() != nil:
+		return j.corruption.last.Error()
 	}
 	for _, r := range j.retrying {
 		if r.failures.lasts(now) {
