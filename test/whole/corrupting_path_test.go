@@ -41,7 +41,7 @@ func TestARestoreGetsRoundAPathThatCorruptsEveryAnswerAndNamesIt(t *testing.T) {
 		named := false
 		job := watchJob(c, "job", 2*time.Minute, func(*api.Job) bool {
 			_, status, _ := c.Start("status").Wait()
-			named = named || strings.Contains(status, "node-3 (the store gives different wrong answers")
+			named = named || strings.Contains(status, "node-3 to the store (the store gives different wrong answers")
 			time.Sleep(time.Second)
 			return false
 		})
