@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
 )
@@ -127,7 +125,7 @@ func TestADeleteGoesOnBesideAnyFullReplica(t *testing.T) {
 				_, err = c.router.Delete(ctx, &api.DeleteRequest{Table: "t1", Key: []byte("k")})
 			}
 			if err != nil {
-				knownbug.Expect(t, "A full replica cannot always go on with the log alone", "no delete", fmt.Errorf("no delete was taken: %w", err))
+				t.Fatalf("no delete was taken: %v", err)
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 
@@ -10,12 +11,16 @@ import (
 
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 const datalessNote = "the disk had no room for the writes that the replica missed, so it holds only the log"
 
-var errFreesNoRoom = errors.New("the snapshot would free no room")
+var (
+	errFreesNoRoom = errors.New("the snapshot would free no room")
+	errTooLarge    = fmt.Errorf("%w: the snapshot does not fit", engine.ErrDiskFull)
+)
 
 // Size implements replication.SizedImage.
 func (i image) Size(ctx context.Context) (int64, error) { return i.StagedSize(ctx) }
@@ -30,31 +35,43 @@ func (r *replica) StageOffer(ctx context.Context, stored []byte, body io.Reader,
 	lease := r.lease
 	r.mu.RUnlock()
 	var held int64
-	status := r.status()
 	if lease != nil {
 		held, _ = lease.Stored(state.Span) // a copy that cannot be measured is not counted on
-	} else if status.Dataless || r.unfinished.Load() != nil {
+	} else if r.status().Dataless || r.unfinished.Load() != nil {
 		held = r.n.remnants.stored(state.Span)
 	}
+	staged, err := r.stageIfItFits(ctx, stored, body, offer, held)
+	if offer.Dataless && errors.Is(err, engine.ErrDiskFull) && r.isNamed() {
+		_, err := r.inTheWay(state.Span, state) // a parent that has yet to split this shard off would break
+		return replication.DatalessStaged(r.keepAll), err
+	}
+	return staged, err
+}
+
+// stageIfItFits stages a snapshot that replaces so many held bytes. If the estimate or the try finds too little room, it fails with engine.ErrDiskFull.
+func (r *replica) stageIfItFits(ctx context.Context, stored []byte, body io.Reader, offer replication.Offer, held int64) (replication.Staged, error) {
 	usage := r.n.usage()
 	switch most, ok := allowance(offer, held, usage); {
 	case ok && most > usage.Room(space.Writes):
-		return r.stage(ctx, stored, io.LimitReader(body, most), space.All) // the size was only an estimate
-	case offer.Dataless && !ok && offer.Size > usage.Room(r.snapshotLimit()) && r.mayBecomeDataless(status):
-		_, err := r.inTheWay(state.Span, state) // a parent that has yet to split this shard off would break
-		return replication.DatalessStaged(r.keepAll), err
+		allowed := &io.LimitedReader{R: body, N: most} // the size was only an estimate
+		staged, err := r.stage(ctx, stored, allowed, space.All)
+		if errors.Is(err, io.ErrUnexpectedEOF) && allowed.N == 0 {
+			return nil, errTooLarge
+		}
+		return staged, err
+	case offer.Dataless && !ok && offer.Size > usage.Room(r.snapshotLimit()):
+		return nil, errTooLarge
 	case offer.Optional && !ok:
 		return nil, errFreesNoRoom
 	}
 	return r.Stage(ctx, stored, body)
 }
 
-// mayBecomeDataless reports whether the replica could start over at once, without its absent member. Its shard's reads
-// depend on that. A late replica keeps its log, which brings the backup up to date.
-func (r *replica) mayBecomeDataless(status replication.Status) bool {
+// isNamed reports whether the replica is the one that its shard's record names.
+func (r *replica) isNamed() bool {
 	r.n.mu.RLock()
 	defer r.n.mu.RUnlock()
-	return r.n.named(r.shard) == r && r.n.host.Proven() && (!status.LogOnly || status.Dataless)
+	return r.n.named(r.shard) == r
 }
 
 // keepAll makes a remnant of a replica that is becoming dataless, or installs a snapshot.

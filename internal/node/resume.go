@@ -95,6 +95,9 @@ func (n *node) startOver(r *replica, cause error) {
 		empty.adopt(s)
 		r.unfinished.Store(nil)
 	}
+	if r.state.Load() == nil {
+		empty.logSpan.Store(r.logSpan.Load()) // a late replica leaves no remnant, and its log must not go unasked
+	}
 	r.erase()
 	g, err := r.group.Load().Reload(empty)
 	if err != nil {

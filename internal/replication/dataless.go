@@ -17,10 +17,13 @@ import (
 // from there on (logonly.go), and asks for a snapshot until one fits.
 //
 // Invariant: two other members held that position with their data. So one lost disk still leaves a copy of the data, and of
-// each later entry that was committed. The leader is one of the two, and must have heard of the other in this run.
+// each later entry that was committed. The leader is one of the two, and must have heard that from the other.
 
-// datalessFormat is the first format of the data folder that may hold such a replica.
-const datalessFormat = 5
+// These are the first formats of the data folder that may hold such a replica, and what noteAhead stores.
+const datalessFormat, aheadFormat = 5, 7
+
+// allowsFormat reports whether the host may store what a format of the data folder has added.
+func (c *Config) allowsFormat(format uint32) bool { return c.Format == nil || c.Format() >= format }
 
 // ErrDataless stops a replica that has just become dataless. Its owner calls Group.Reload.
 var ErrDataless = errors.New("it has no room for its data, and starts again with the log alone")
@@ -37,7 +40,7 @@ func (DatalessStaged) Discard() {}
 
 func (l *raftLog) dataless() bool { return l.record.Dataless }
 
-// A holder is what this run has heard of another member.
+// A holder is what a replica has heard of another member.
 type holder struct {
 	id, index   uint64
 	notDataless bool // by its last message
@@ -57,6 +60,23 @@ func (r *replica) noteHolder(id, index uint64, logOnly bool) {
 	h := r.holder(id)
 	if h.index = max(h.index, index); logOnly {
 		h.index = 0
+	}
+}
+
+// noteAhead comes before a new commit index is set. If some member lacks entries that a voter holds with its data, that voter is
+// stored with the index. It may be gone after a restart, which is when heldBesides needs it.
+func (r *replica) noteAhead(commit uint64) {
+	if _, sized := r.machine.(SizedMachine); !sized || !r.host.config.allowsFormat(aheadFormat) {
+		return
+	}
+	if r.leadership != nil {
+		r.refreshProgressAt(commit)
+	}
+	r.log.ahead = holder{}
+	for _, h := range r.holders {
+		if h.index > max(r.matchedByAll, r.log.ahead.index) && isVoter(r.seat(h.id)) {
+			r.log.ahead = holder{id: h.id, index: h.index}
+		}
 	}
 }
 
@@ -93,7 +113,7 @@ func (r *replica) becomeDataless(keep DatalessStaged, successor *wire.Record, ha
 		r.log.putRecord(b)
 	})
 	r.logger().Warn("there is no room for what the replica has missed, so it goes on with the log alone")
-	r.arrived.staged = nil
+	r.arrived.staged, r.handedOn = nil, r.recoveredSoFar()
 	must(ErrDataless)
 }
 

@@ -1,8 +1,11 @@
 package replication
 
 import (
+	"encoding/hex"
 	"math"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 func TestTheLogIsKeptForTheOnlyOtherMemberWithData(t *testing.T) {
@@ -56,5 +59,26 @@ func TestNoMemberWithDataIsLeftOutInFavourOfADatalessOne(t *testing.T) {
 	})
 	if goesOn {
 		t.Error("the group would go on without b")
+	}
+}
+
+func TestTheStoredHolderIsReadFromItsFormat(t *testing.T) {
+	stored, _ := hex.DecodeString("0000000000000002" + "0000000000000001" + "0000000000000009" + "0000000000000003" + "0000000000000008")
+	for length, want := range map[int]holder{24: {}, 40: {id: 3, index: 8}} {
+		var l raftLog
+		if err := l.load(kindHard, nil, stored[:length]); err != nil || l.hard != (hardState{2, 1, 9}) || l.ahead != want {
+			t.Errorf("%d bytes read as %v and %v: %v", length, l.hard, l.ahead, err)
+		}
+	}
+}
+
+func TestNoHolderIsStoredInAnEarlierFormat(t *testing.T) {
+	for format, want := range map[uint32]holder{aheadFormat - 1: {}, aheadFormat: {id: 2, index: 9}} {
+		r := &replica{id: 1, machine: crampedMachine{}, holders: []holder{{id: 3, index: 4}, {id: 2, index: 9}, {id: 4, index: 10}}, matchedByAll: 4}
+		r.host = &Host{config: Config{Format: func() uint32 { return format }}}
+		r.log = &raftLog{record: &wire.Record{Roster: &wire.Roster{Seats: []*wire.Seat{{Id: 1, Promoted: 1}, {Id: 2, Promoted: 1}, {Id: 3, Promoted: 1}, {Id: 4}}}}}
+		if r.noteAhead(10); r.log.ahead != want {
+			t.Errorf("format %d stores %v", format, r.log.ahead)
+		}
 	}
 }

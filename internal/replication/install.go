@@ -174,6 +174,6 @@ func (g *Group) Reload(m Machine) (*Group, error) {
 	if g.release(err == nil); err != nil {
 		return nil, fmt.Errorf("reload replica %d of group %d: %w", g.Replica(), g.group, err)
 	}
-	next.start(launch{machine: m, stored: true})
+	next.start(launch{machine: m, stored: true, earlier: g.replica.handedOn})
 	return next, nil
 }

@@ -107,7 +107,7 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			}
 			return c.resolve(other)
 		},
-		Format: func() uint32 { return piecesFormat },
+		Format: func() uint32 { return aheadFormat },
 		Room:   func() int64 { return ampleRoom - p.lacks.Load() },
 		Frozen: p.frozen.Load, Slow: p.slow.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error {

@@ -56,6 +56,7 @@ func (r *replica) flush() bool {
 	hard := r.log.hard
 	if ready.HardState != nil {
 		hard = hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
+		r.noteAhead(hard.commit)
 	}
 	var unreachable []uint64
 	if r.leadership != nil && len(ready.Entries) > 0 && hard.term == r.log.hard.term {

@@ -11,7 +11,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/squeeze"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -165,7 +164,7 @@ func TestARestartedLeaderLetsAFullMemberGoOnWithoutItsData(t *testing.T) {
 		return offer.GetNeeded()
 	})
 	if !offer.Dataless {
-		knownbug.Expect(t, "A full disk can stall a shard if one other member is down and the third has restarted", "may not", errors.New("c may not go on without its data"))
+		t.Error("c may not go on without its data")
 	}
 }
 

@@ -187,7 +187,7 @@ func (m crampedMachine) TakeRoom(int64, bool) bool {
 }
 
 func (m crampedMachine) StageOffer(ctx context.Context, state []byte, body io.Reader, offer Offer) (Staged, error) {
-	if offer.Dataless && m.p.w.chance(0.8) && (!m.handle.Status().LogOnly || m.handle.Status().Dataless) {
+	if offer.Dataless && m.p.w.chance(0.8) {
 		_, err := m.Stage(ctx, state, body)
 		return DatalessStaged(func(*pebble.Batch, iter.Seq[[]byte]) error {
 			m.p.w.counts.dataless++

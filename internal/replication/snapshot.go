@@ -266,7 +266,7 @@ func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, checkSen
 }
 
 func (g *Group) stageAndInstall(ctx context.Context, a *arrival, body io.Reader) (err error) {
-	if format := g.host.config.Format; a.header.Offer != nil && format != nil && format() < datalessFormat {
+	if a.header.Offer != nil && !g.host.config.allowsFormat(datalessFormat) {
 		a.header.Offer.Dataless = false
 	}
 	if a.staged, err = stage(ctx, g.replica.machine, a.header, body); err != nil {

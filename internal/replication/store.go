@@ -14,7 +14,7 @@ const (
 	kindAt    = 1 + 8 + 8
 
 	kindRecord = 'a' // a wire.Record
-	kindHard   = 'b' // term, vote and commit
+	kindHard   = 'b' // term, vote and commit, and then perhaps a holder's id and index
 	kindEntry  = 'e' // term, type and data
 
 	entryHeader = 8 + 1
@@ -100,8 +100,11 @@ func (l *raftLog) load(kind byte, rest, value []byte) error {
 	switch {
 	case kind == kindRecord:
 		return proto.Unmarshal(value, l.record)
-	case kind == kindHard && len(value) == 24:
+	case kind == kindHard && (len(value) == 24 || len(value) == 40):
 		l.hard = hardState{bigEndian.Uint64(value), bigEndian.Uint64(value[8:]), bigEndian.Uint64(value[16:])}
+		if len(value) == 40 {
+			l.ahead = holder{id: bigEndian.Uint64(value[24:]), index: bigEndian.Uint64(value[32:])}
+		}
 	case kind == kindEntry && l.loadPiece(rest, value):
 	default:
 		return fmt.Errorf("unexpected item %c%x", kind, rest)
@@ -111,9 +114,12 @@ func (l *raftLog) load(kind byte, rest, value []byte) error {
 
 // putHard goes with every write, so the stored commit index covers whatever else is stored.
 func (l *raftLog) putHard(b *pebble.Batch) {
-	value := make([]byte, 0, 24)
+	value := make([]byte, 0, 40)
 	for _, n := range [...]uint64{l.hard.term, l.hard.vote, l.hard.commit} {
 		value = bigEndian.AppendUint64(value, n)
+	}
+	if l.ahead.index > 0 {
+		value = bigEndian.AppendUint64(bigEndian.AppendUint64(value, l.ahead.id), l.ahead.index)
 	}
 	must(b.Set(l.key(kindHard), value, nil))
 }

@@ -15,7 +15,7 @@
   So the leader allows it only if it has heard from the other member that it has the data.
 - **Rejected.** Keeping the old pairs in the running replica: its log would then vouch for data that it lacks, in every reader of logs. Deleting them: they may be the last sound copy.
 - **A slip that the simulation found**, in 2 seeds of 8,000. A split's empty right half took a position while its parent still held the keys, and the parent broke when it reached the split. It is now refused, as a snapshot would be.
-- **Still open.** The leader remembers the other member only in memory, so after its own restart the shard waits as before. To store that would take a synced write for each commit, or an entry that cannot be committed. `TestARestartedLeaderLetsAFullMemberGoOnWithoutItsData` is expected to fail.
+- **Exceptions.** At first a restart of the leader, and three other cases, [still stalled the shard](full-replica-cannot-always-go-on.md).
 - **Cost.** One new field in a replica's record, from format 5. Until the absent member returns, the shard has one current copy, as before, but now acknowledges writes.
 - **Tests.** `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, which then also loses the leader's disk; `TestADropFreesAFullDiskThatHasNoRoomForWhatItHasMissed`; `TestAReplicaWithNoRoomKeepsItsOldCopyAndNeverPassesItForWhole`;
   and `TestWithdrawalsAndDatalessMembersLoseNothing`, in which about one seed in seven has such a member. On tmpfs volumes, six shards that lost a node amid puts took deletes in 13 ms at most, and `verify` agreed once there was room.

@@ -11,6 +11,6 @@ Refusing puts, as [beside a dataless member](offer-beside-a-dataless-member.md),
 
 **Cost.** If all of a shard's present copies are on full disks, an election may make its late replica load early.
 
-**Still open.** In the same runs, before and after, 3 of 20 shards showed no leader until the node returned, although reads now worked. That was not examined. It may be one of [the stalls beside a full disk](full-replica-cannot-always-go-on.md).
+**Shards with no leader.** In the same runs, before and after, 3 of 20 shards showed no leader until the node returned. One simulated run in six showed the same. A new leader counts only once it has committed, which [a full replica could prevent](full-replica-cannot-always-go-on.md). Since that was fixed, 12 runs of 12 have every leader.
 
-**Tests.** `TestACopyOnAFullDiskCountsOnlyWhileItsShardHasALeader`.
+**Tests.** `TestACopyOnAFullDiskCountsOnlyWhileItsShardHasALeader`, `TestEveryShardHasALeaderBesideALateReplicaAFullDiskAndADeadNode`.

@@ -38,9 +38,15 @@ func (v *View) mayHaveData(s *pb.Shard, r *pb.Replica) bool {
 	return (!r.Late || report.GetFilled()) && !v.Unrecoverable(s, r) && report.GetState() != pb.ReplicaReport_JOINING
 }
 
-// awaitsBackup reports whether a shard has a late replica that can be loaded from its backup. A joiner may lack the log, and does not count.
+// LoadsWithItsLog reports whether a replica is late, and has the log that brings the backup up to date. A joiner may lack
+// that, and one that had no room for it has given it up.
+func (v *View) LoadsWithItsLog(s *pb.Shard, r *pb.Replica) bool {
+	return r.Late && !r.Joiner && !v.Unrecoverable(s, r) && !v.Report(s, r).GetDataless()
+}
+
+// awaitsBackup reports whether a shard has a late replica that can be loaded from its backup.
 func (v *View) awaitsBackup(s *pb.Shard) bool {
-	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !r.Joiner && !v.Unrecoverable(s, r) }) && v.Job(s.Job) != nil
+	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return v.LoadsWithItsLog(s, r) }) && v.Job(s.Job) != nil
 }
 
 // MayLoad reports whether a node should get a shard from its job's backup, and not from its leader, which sends it over one connection.

@@ -52,7 +52,7 @@ func rescuersOf(v *health.View, s *pb.Shard) []*pb.Replica {
 	}
 	var able, chosen, untroubled []*pb.Replica
 	for _, r := range s.Members() {
-		if !r.Late || r.Joiner || v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
+		if !v.LoadsWithItsLog(s, r) || v.Away(r.Node) > 0 || v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
 			continue
 		}
 		able = append(able, r)
