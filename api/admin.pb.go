@@ -4156,7 +4156,9 @@ type ChangeNodeResponse struct {
 	// The node keeps the catalog's log, and cannot be spared yet. That counts as one too.
 	NeededByCatalog bool `protobuf:"varint,570,opt,name=needed_by_catalog,json=neededByCatalog,proto3" json:"needed_by_catalog,omitempty"`
 	// Once a drain or removal is complete: what the node's disk still keeps that may be the last copy. Save it before erasing the disk.
-	Keeps         string `protobuf:"bytes,645,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	Keeps string `protobuf:"bytes,645,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	// While a drain waits: what holds up the copy of one of the node's shards, if that is known.
+	HeldUpBy      string `protobuf:"bytes,890,opt,name=held_up_by,json=heldUpBy,proto3" json:"held_up_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4229,6 +4231,13 @@ func (x *ChangeNodeResponse) GetNeededByCatalog() bool {
 func (x *ChangeNodeResponse) GetKeeps() string {
 	if x != nil {
 		return x.Keeps
+	}
+	return ""
+}
+
+func (x *ChangeNodeResponse) GetHeldUpBy() string {
+	if x != nil {
+		return x.HeldUpBy
 	}
 	return ""
 }
@@ -6959,7 +6968,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
-	"\x0fACTION_MAINTAIN\x10\x03\"\xdf\x01\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\xfe\x01\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
 	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
 	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
@@ -6967,7 +6976,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x19\n" +
 	"\abackups\x18\xaa\x01 \x03(\tR\abackups\x12+\n" +
 	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\x12\x15\n" +
-	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\"j\n" +
+	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\x12\x1d\n" +
+	"\n" +
+	"held_up_by\x18\xfa\x06 \x01(\tR\bheldUpBy\"j\n" +
 	"\rFreezeRequest\x12\x1a\n" +
 	"\bunfreeze\x18\x01 \x01(\bR\bunfreeze\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +

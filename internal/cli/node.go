@@ -67,6 +67,9 @@ func drainProgress(name string, reply *api.ChangeNodeResponse) string {
 	if len(reply.Backups) > 0 {
 		return neededByBackups(name, reply.Backups)
 	}
+	if reply.HeldUpBy != "" {
+		return fmt.Sprintf("%s still holds %s, and waits for %s.", name, counted(reply.ReplicasLeft, "replica"), printable(reply.HeldUpBy))
+	}
 	if len(reply.WaitingFor) == 0 {
 		return fmt.Sprintf("%s still holds %s.", name, counted(reply.ReplicasLeft, "replica"))
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -22,7 +24,7 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 	}
 	left, draining := l.leftToDrain(r.Name)
 	if !draining || left > 0 {
-		return &api.ChangeNodeResponse{ReplicasLeft: left}, nil
+		return &api.ChangeNodeResponse{ReplicasLeft: left, HeldUpBy: l.stuckCopyFrom(r.Name)}, nil
 	}
 	var backups []string
 	l.read(func() { backups = l.backups.Needing(l.view, r.Name) })
@@ -68,6 +70,18 @@ func (l *leader) leftToDrain(name string) (shards int64, draining bool) {
 		return 0, false
 	}
 	return int64(len(l.view.Holding(name).Shards)), true
+}
+
+// stuckCopyFrom describes a copy that does not get on, of one of a node's shards, or is empty.
+func (l *leader) stuckCopyFrom(name string) string {
+	defer l.rlock()()
+	held := l.view.Holding(name).Shards
+	for s := range l.view.In(health.HasStuckCopy) {
+		if _, holds := held[s.Id]; holds {
+			return fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(l.view.StuckCopies(s)...))
+		}
+	}
+	return ""
 }
 
 // removeDrained is the last step of a removal. Tries take turns, so that none acts on what it saw before another's.

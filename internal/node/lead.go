@@ -49,7 +49,7 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 		if report.StuckCopies == nil {
 			report.StuckCopies = map[string]string{}
 		}
-		report.StuckCopies[node] = "clients write more during each copy than the leader can keep in its log"
+		report.StuckCopies[node] = "clients write to the shard faster than that node receives it, so slow them down or give it a faster link"
 	}
 	report.Lagging, report.HandoverQueued = status.Lagging, status.HandOverQueued
 	settled := status.Settled >= record.Gen

@@ -58,8 +58,8 @@ type Image interface {
 // A TrackedImage is an Image that wants to know how its delivery ended.
 type TrackedImage interface {
 	Image
-	// Delivered is called before Close, with nil if node has taken the image. It is not called if the
-	// leader gave the try up, node was only busy with other snapshots, or it refused an optional Offer.
+	// Delivered is called before Close, with nil if node has taken the image, and also for each connection that breaks. It is not called if the
+	// leader gave the try up, node was away or only busy with other snapshots, or it refused an optional Offer.
 	Delivered(node string, err error)
 }
 

@@ -159,11 +159,11 @@ func TestNoReceiverTakesEverySendSlot(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			release, err := h.peer(node, nil).takeSendSlot(ctx)
+			slot, err := h.peer(node, nil).takeSendSlot(ctx)
 			if got := err == nil; got != want {
 				t.Fatalf("%s gets a slot: %t, want %t", node, got, want)
 			}
-			return release
+			return slot.release
 		}
 		take("slow", true)
 		take("slow", false)

@@ -2,13 +2,9 @@ package replication
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"net/http"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,14 +13,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
-
-const (
-	snapshotPath = "/raft/snapshot"
-	// snapshotSilence is how long a body may pause, in beats.
-	snapshotSilence = 120
-)
-
-var errBusyReceiving = errors.New("it is receiving too many snapshots")
 
 // beginSnapshot fills a member in the background, and tells the Raft node how it went.
 func (r *replica) beginSnapshot(to uint64) {
@@ -56,22 +44,6 @@ func (r *replica) beginSnapshot(to uint64) {
 	})
 }
 
-// takeSendSlot waits for one of the host's slots. No peer gets them all, so that a slow one does not hold up snapshots to others.
-func (p *peer) takeSendSlot(ctx context.Context) (release func(), err error) {
-	select {
-	case p.sendShare <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	select {
-	case p.host.sendSlots <- struct{}{}:
-		return func() { <-p.host.sendSlots; <-p.sendShare }, nil
-	case <-ctx.Done():
-		<-p.sendShare
-		return nil, ctx.Err()
-	}
-}
-
 // sendSnapshot captures the machine only once it has a slot, so that waiting pins nothing.
 func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) error {
 	h := g.host
@@ -80,11 +52,14 @@ func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) erro
 	if receiver == nil {
 		return errStopped
 	}
-	release, err := receiver.takeSendSlot(ctx)
+	slot, err := receiver.takeSendSlot(ctx)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer slot.release()
+	if !receiver.live.Load() {
+		return errAway
+	}
 	header, image, err := g.capture(l, to)
 	if err != nil {
 		return err
@@ -107,10 +82,13 @@ func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) erro
 		cancel()
 		<-written
 	}()
-	err = h.postSnapshot(ctx, header.To, body)
-	if tracked, ok := image.(TrackedImage); ok && ctx.Err() == nil && !errors.Is(err, errBusyReceiving) && (err == nil || !optional) {
-		tracked.Delivered(header.To, err)
+	delivered := func(err error) {
+		if tracked, ok := image.(TrackedImage); ok && ctx.Err() == nil && !errors.Is(err, errBusyReceiving) && (err == nil || !optional && receiver.live.Load()) {
+			tracked.Delivered(header.To, err)
+		}
 	}
+	err = (&outflow{to: receiver, id: h.env.random(), buffer: replayBuffer{source: body}, slot: slot, broke: delivered}).send(ctx)
+	delivered(err)
 	return err
 }
 
@@ -130,30 +108,6 @@ func writeSnapshot(ctx context.Context, w io.Writer, header *wire.SnapshotHeader
 		return err
 	}
 	return image.Send(ctx, w)
-}
-
-func (h *Host) postSnapshot(ctx context.Context, node string, body io.Reader) error {
-	addr := h.config.Resolve(node)
-	if addr == "" {
-		return fmt.Errorf("the address of %s is not known", node)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+snapshotPath, body)
-	if err != nil {
-		return err
-	}
-	response, err := h.config.Pool.HTTP().Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		if reason = bytes.TrimSpace(reason); string(reason) == errBusyReceiving.Error() {
-			return fmt.Errorf("%s refused: %w", node, errBusyReceiving)
-		}
-		return fmt.Errorf("%s refused: %s", node, reason)
-	}
-	return nil
 }
 
 func (r *replica) capture(to uint64) (*wire.SnapshotHeader, Image, error) {
@@ -181,35 +135,6 @@ type arrival struct {
 	staged  Staged // nil once its Install has been called
 	failure error  // of that call
 	abandon func() // makes the receiving fail
-}
-
-type snapshotServer struct{ host *Host }
-
-func (s snapshotServer) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	if err := s.receive(w, request); err != nil {
-		w.Header().Set("Connection", "close") // so that the reply does not wait for the body
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
-}
-
-func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) error {
-	h := s.host
-	select {
-	case h.receiveSlots <- struct{}{}:
-		defer func() { <-h.receiveSlots }()
-	default:
-		return errBusyReceiving
-	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	control := http.NewResponseController(w)
-	body := bufio.NewReader(deadlineReader{ctx, request.Body, control, h.span(snapshotSilence)})
-	return h.receiveSnapshot(ctx, body, func(from string) error { return h.config.Server.CheckPeer(ctx, from) }, func() {
-		cancel()
-		_ = control.SetReadDeadline(time.Now())
-	})
 }
 
 // receiveSnapshot reads a snapshot and offers it to its replica. If that replica halts meanwhile, or is
@@ -284,19 +209,4 @@ func (g *Group) stageAndInstall(ctx context.Context, a *arrival, body io.Reader)
 		return errors.Join(errors.New("its replica did not need the snapshot, or did not get all of it"), err)
 	}
 	return a.failure
-}
-
-// deadlineReader fails when a body pauses too long or ctx ends.
-type deadlineReader struct {
-	ctx     context.Context
-	body    io.Reader
-	control *http.ResponseController
-	limit   time.Duration
-}
-
-func (r deadlineReader) Read(p []byte) (int, error) {
-	if err := errors.Join(r.control.SetReadDeadline(time.Now().Add(r.limit)), r.ctx.Err()); err != nil {
-		return 0, err
-	}
-	return r.body.Read(p)
 }

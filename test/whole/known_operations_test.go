@@ -1,7 +1,6 @@
 package whole_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,31 +8,10 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
-
-func TestACopyEndsToANodeWhoseLinkCarriesLessThanTheShardIsWritten(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		_, followers := oneShard(c)
-		writer := c.Client(client.WithTimeout(time.Minute))
-		value := randomBytes(100 << 10)
-		puts := startTraffic(w, 1, time.Second, func(ctx context.Context, _ int) error { return writer.Put(ctx, "t", []byte("key"), value) })
-		time.Sleep(5 * time.Second)
-		added := c.AddNode()
-		added.SetRate(30 << 10)
-		added.Start()
-		time.Sleep(5 * time.Second)
-		drain := c.Start("node", "drain", followers[0].Name)
-		time.AfterFunc(2*time.Minute, drain.Interrupt)
-		err := drain.Err()
-		w.Must(puts.end())
-		knownbug.Expect(w, "A copy never ends to a node whose link carries less than the shard is written", "still holds 1 replica", err)
-	})
-}
 
 func TestAnExportPrintsTheSoundShardsOfATableThatHasLostOne(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {

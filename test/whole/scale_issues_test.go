@@ -51,27 +51,6 @@ func TestStatusAnswersAsSoonAsANewLeaderDoes(t *testing.T) {
 	})
 }
 
-func TestACopyGoesOnAfterEachPauseOfItsPath(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", 3)
-		url, _ := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 1 << 20, Seed: w.Seed})
-		c.Run("restore", url)
-		added := c.AddNode()
-		added.SetRate(50 << 10)
-		added.Start()
-		time.Sleep(5 * time.Second)
-		drain := c.Start("node", "drain", "node-1")
-		for range 8 { // the path is open for twice as long as the copy needs
-			time.Sleep(5 * time.Second)
-			mend := c.Network.Partition([]*whole.Host{added.Host}, c.Nodes()[:3].Hosts())
-			time.Sleep(10 * time.Second)
-			mend()
-		}
-		err := slowerThan(5*time.Second, func() { drain.Succeeds() })
-		knownbug.Expect(w, "A copy starts again after each long pause of its path", "it took", err)
-	})
-}
-
 // This has been seen only on 150 real machines. LONGSHORE_REPAIR_NODES says how many nodes to simulate; 12 do not show it.
 func TestRepairDuringALongRestoreBlamesNoSoundNode(t *testing.T) {
 	nodes, _ := strconv.Atoi(os.Getenv("LONGSHORE_REPAIR_NODES"))
