@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -117,12 +116,21 @@ func (r *replica) becomeDataless(keep DatalessStaged, successor *wire.Record, ha
 	must(ErrDataless)
 }
 
-// outgrowsRoom reports whether a dataless replica must refuse a client's command, since it cannot cut its log.
-func (r *replica) outgrowsRoom(e *raftpb.Entry) bool {
+// outgrowsRoom reports whether a replica must refuse a client's command, since it may not cut its log and that has taken its
+// share of the free space. That is all of a dataless replica's log, and the part of its leader's that spareUpTo keeps.
+func (r *replica) outgrowsRoom(command []byte) bool {
 	machine, keyed := r.machine.(KeyedMachine)
-	if !r.log.dataless() || r.log.bytes+itemOverhead*int64(len(r.log.slots)) <= max(r.host.room(), smallBacklog) || !keyed || isConfig(e) || len(e.Data) == 0 {
+	limit, kept := max(r.host.room(), smallBacklog), r.log.bytes+itemOverhead*int64(len(r.log.slots))
+	if kept <= limit || !keyed || len(command) == 0 {
 		return false
 	}
-	keys, _ := machine.KeysOf(e.Data)
+	if !r.log.dataless() && (!r.leadsADatalessMember() || r.log.bytesAfter(min(r.spareUpTo(), r.log.last().index)) <= limit) {
+		return false
+	}
+	keys, _ := machine.KeysOf(command)
 	return len(keys) > 0
+}
+
+func (r *replica) leadsADatalessMember() bool {
+	return r.leadership != nil && slices.ContainsFunc(r.roster().Seats, func(s *wire.Seat) bool { return isVoter(s) && r.leadership.of(s.Id).dataless })
 }

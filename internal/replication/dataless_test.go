@@ -2,7 +2,9 @@ package replication
 
 import (
 	"encoding/hex"
+	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
@@ -80,5 +82,33 @@ func TestNoHolderIsStoredInAnEarlierFormat(t *testing.T) {
 		if r.noteAhead(10); r.log.ahead != want {
 			t.Errorf("format %d stores %v", format, r.log.ahead)
 		}
+	}
+}
+
+func TestALeaderKeepsNoMoreLogForTheOnlyOtherCopyThanItHasRoomFor(t *testing.T) {
+	c := three(t, 3, realBeat)
+	c.put(1, "all have this")
+	c.awaitValue("b", 1, 1, "all have this")
+	c.powerOff("b")
+	value := strings.Repeat("x", smallBacklog)
+	c.put(2, value)
+	c.put(2, value)
+	g := c.replica("a", 1).handle
+	refuses := func(room int64, dataless bool) (refused bool) {
+		c.process("a").lacks.Store(ampleRoom - room)
+		c.eventually("the room is measured", func() bool { return c.process("a").host.room() == room })
+		g.call(func() {
+			r := g.replica
+			r.leadership.of(3).dataless, r.holder(3).notDataless = dataless, !dataless
+			r.noteHolder(3, r.log.applied, dataless)
+			_, refused = errors.AsType[*DiskFullError](r.checkFit(putCommand(3, "frees room")))
+		})
+		return refused
+	}
+	if refuses(smallBacklog, false) || refuses(4*smallBacklog, true) {
+		t.Error("a command is refused, although the log may be cut or has room")
+	}
+	if !refuses(smallBacklog, true) {
+		t.Error("the log grows past the room")
 	}
 }

@@ -45,6 +45,9 @@ func (h *Host) room() int64 {
 
 // checkFit returns the error with which a leader refuses a command that too few members have room for, or nil.
 func (r *replica) checkFit(command []byte) error {
+	if r.outgrowsRoom(command) {
+		return &DiskFullError{Nodes: []string{r.host.config.Name}}
+	}
 	waiting := max(r.host.proposals.used.Load(), weigh(command))
 	if r.lackRoom(waiting) == nil && !r.host.awaitsCompaction() || !r.host.config.Grows(command) {
 		return nil
@@ -81,7 +84,7 @@ func (r *replica) takeRoom(m *raftpb.Message) bool {
 	for _, e := range slices.Backward(m.Entries) {
 		switch term, _ := r.log.Term(e.GetIndex()); {
 		case e.GetIndex() <= r.log.hard.commit, term == e.GetTerm():
-		case r.outgrowsRoom(e):
+		case !isConfig(e) && r.outgrowsRoom(e.Data):
 			overflows, firstFresh = true, e.GetIndex()
 		case e.GetIndex() > m.GetCommit():
 			if !ample && r.grows(e) {

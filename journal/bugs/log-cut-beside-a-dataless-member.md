@@ -8,6 +8,6 @@
 
 **Fix.** While a voter is dataless, or has not been heard from since this process started, no replica cuts entries that no other voter holds with its data. The absent member then catches up from the log. A first fix kept up to 256 MiB, on the leader only. It passed both scripts, but by reading, a longer log, a restart or a lost lead undid it.
 
-**Cost.** That log has no limit of its own. It grows with the dataless member's, which may take a quarter of that disk's free space, so it can fill a leader that has less.
+**Cost.** That log grows with the dataless member's, which may take a quarter of that disk's free space. At first it had no limit of its own, and could fill a leader that had less. The leader now keeps to the same quarter of its own, and then refuses the shard's writes and deletes with `disk full`. Drops still work.
 
-**Tests.** `TestTheLogIsKeptForTheOnlyOtherMemberWithData`.
+**Tests.** `TestTheLogIsKeptForTheOnlyOtherMemberWithData`, `TestALeaderKeepsNoMoreLogForTheOnlyOtherCopyThanItHasRoomFor`.
