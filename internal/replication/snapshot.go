@@ -21,7 +21,10 @@ func (r *replica) beginSnapshot(to uint64) {
 		return
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
-	l.of(to).cancelSnapshot = cancel
+	l.of(to).cancelSnapshot, l.of(to).standsInFor = cancel, raft.None
+	if !r.live(r.preferred()) {
+		l.of(to).standsInFor = r.preferred()
+	}
 	r.host.env.transfer(ctx, r.g, l, to, func(err error) {
 		defer cancel()
 		outcome := raft.SnapshotFinish
@@ -42,6 +45,18 @@ func (r *replica) beginSnapshot(to uint64) {
 			}
 		})
 	})
+}
+
+// finishesCopyFirst reports whether a sound leader keeps the lead until a snapshot has arrived that it began while the preferred
+// one was away. A handover ends a snapshot, so a preferred leader that keeps coming and going would let none arrive.
+func (r *replica) finishesCopyFirst() bool {
+	l := r.leadership
+	for id, f := range l.followers {
+		if f.cancelSnapshot != nil && f.standsInFor != raft.None && f.standsInFor == r.preferred() && r.live(id) {
+			return !l.yielding && !r.full(r.id) && !r.damaged() && !r.host.slow()
+		}
+	}
+	return false
 }
 
 // sendSnapshot captures the machine only once it has a slot, so that waiting pins nothing.

@@ -88,6 +88,9 @@ func (r *replica) nextLeader() uint64 {
 		}
 		return r.health(id)
 	}
+	if r.finishesCopyFirst() {
+		return raft.None
+	}
 	next := successor(r.roster(), r.soundSuccessor(r.preferredWithRoom()), r.id, healthOf)
 	if next != raft.None || !r.leadership.yielding {
 		return next

@@ -10,6 +10,9 @@
 The receiver's machine reads one stream throughout, so its running checksum covers the seams. Both sides give up after a minute without progress, and the sender at once if nothing listens at the address.
 A paused snapshot gives up its slots on both hosts, so a dead peer holds up no other.
 
+If it is the sender that pauses, another member leads and begins the copy again. It handed the lead back after each pause, which ended its copy too. It now finishes that first.
+A snapshot still belongs to one leadership, so pauses that keep costing a shard its majority restart it.
+
 | Rejected | Why |
 |---|---|
 | Keep the connection through the pause | A forgotten connection [must be given up](snapshot-on-a-dead-connection.md), and TCP's own backoff can miss a short opening |
@@ -21,4 +24,4 @@ The test now goes on pausing until the drain has ended, which it never did befor
 
 **Cost.** Up to 16 MiB for each snapshot that is being sent. A silent peer pins the sender's files and log for up to a minute. If the sender is killed, the receiver keeps its part for a minute, or until the next leader's first try, which is refused. With an earlier release on either side, a copy starts again as before.
 
-**Tests.** `TestACopyGoesOnAfterEachPauseOfItsPath`, `TestACopyGoesOnAfterEachLossOfItsConnection`, `TestASnapshotIsReadAgainFromAnyOffsetThatIsKept`.
+**Tests.** `TestACopyGoesOnAfterEachPauseOfItsPath`, `TestACopyEndsThoughItsPlannedLeaderKeepsPausing`, `TestASnapshotGoesOnAfterItsConnectionBreaks`, `TestASnapshotIsReadAgainFromAnyOffsetThatIsKept`.

@@ -13,10 +13,10 @@ import (
 	"github.com/longshore-db/longshore/test/whole"
 )
 
-// drainThrough has a copy that needs 21 s for each megabyte meet a fault again and again. It must end within so many rounds.
-func drainThrough(w *whole.World, megabytes int64, rounds int, fault func(c *whole.Cluster, receiver *whole.Machine)) {
+// drainThrough has a copy that needs 21 s meet a fault again and again. It must end within so many rounds.
+func drainThrough(w *whole.World, rounds int, fault func(c *whole.Cluster, receiver *whole.Machine)) {
 	c := w.NewCluster("main", 3)
-	url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: megabytes << 20, Seed: w.Seed})
+	url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 2, Bytes: 1 << 20, Seed: w.Seed})
 	c.Run("restore", url)
 	added := c.AddNode()
 	added.SetRate(50 << 10)
@@ -42,7 +42,7 @@ func isDrained(c *whole.Cluster, node string) bool {
 // New connections take half of each opening, so the copy needs about 11.
 func TestACopyGoesOnAfterEachPauseOfItsPath(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
-		drainThrough(w, 1, 16, func(c *whole.Cluster, receiver *whole.Machine) {
+		drainThrough(w, 16, func(c *whole.Cluster, receiver *whole.Machine) {
 			time.Sleep(5 * time.Second)
 			defer c.Network.Partition([]*whole.Host{receiver.Host}, c.Nodes()[:3].Hosts())()
 			time.Sleep(10 * time.Second)
@@ -50,12 +50,17 @@ func TestACopyGoesOnAfterEachPauseOfItsPath(t *testing.T) {
 	})
 }
 
-func TestACopyGoesOnAfterEachLossOfItsConnection(t *testing.T) {
+func TestACopyEndsThoughItsPlannedLeaderKeepsPausing(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
-		drainThrough(w, 2, 10, func(c *whole.Cluster, _ *whole.Machine) {
+		var sender *whole.Machine
+		drainThrough(w, 8, func(c *whole.Cluster, _ *whole.Machine) {
 			time.Sleep(5 * time.Second)
-			c.Network.Forget()
-			time.Sleep(30 * time.Second)
+			if sender == nil {
+				sender = c.Machine(listShards(c)[0].Leader)
+			}
+			others := c.Nodes().Where(func(m *whole.Machine) bool { return m != sender })
+			defer c.Network.Partition([]*whole.Host{sender.Host}, others.Hosts())()
+			time.Sleep(10 * time.Second)
 		})
 	})
 }
