@@ -54,3 +54,8 @@ Each rule is followed by the bugs that taught it.
   - [A node on an old disk forgot a freeze, and the frozen cluster acknowledged a write](../bugs/old-disk-forgets-a-freeze.md)
   - [After a failback, a replica that lagged at the promotion spoiled every later point](../bugs/lagging-replica-spoils-the-first-point.md)
   - [A standby's late replicas called a sound backup damaged](../bugs/late-replica-meets-later-totals.md)
+- **Long work must outlast its connection, and the leader's comings and goings.** Go on from what has arrived, and say so when it can never catch up.
+  - [A copy started again after each pause of its path](../bugs/copy-starts-again-after-a-pause.md)
+  - [A copy that could not keep up with the writes waited in silence](../bugs/copy-cannot-keep-up.md)
+- **A member gives up its data only on proof that two others hold it, and then always may.** Keep that proof across restarts.
+  - [A full replica could not always go on with the log alone](../bugs/full-replica-cannot-always-go-on.md)
