@@ -19,7 +19,7 @@ The options were weighed by reasoning, and only the chosen ones were built.
 
 ## What no rule can tell
 
-- **One URL with two meanings.** The same path on two machines, or a bucket's name under two environments, passes as the home. So does the home after another program has put back an old copy. Only the owner can tell, and it refuses a time if it remembers adding a later point there.
+- **One URL with two meanings.** The same path on two machines, or a host's name that leads to two stores, passes as the home. So does the home after another program has put back an old copy. Only the owner can tell, and it refuses a time if it remembers adding a later point there.
 - **An owner that has not taken over yet.** Until it does, the repository is byte for byte one whose old owner still serves. Only the promoted cluster can tell, and it refuses that owner's times until the history shows its own term after the promotion's point.
 - **A replica, while the source runs an earlier release.** The sixth's terms have no digest of the profile, and the fifth's none of the URL, so a promotion cannot tell. To refuse would add a step to every failover from those releases, so `restore --follow` warns.
 - **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.

@@ -23,6 +23,7 @@ Each rule is followed by the bugs that taught it.
   - [A prune replaced a sound point by a damaged one](../bugs/prune-keeps-a-damaged-point.md)
 - **A request with no answer may still arrive.** A later try that succeeds does not change that, so leave word in the store.
   - [Holds, roots and deletions that came late](../restore/late-requests.md)
+  - [Three faults that a store's answers cannot settle](../restore/what-no-store-can-show.md)
   - [A timeout at the store counted as a refusal](../bugs/timed-out-delete-counts-as-refused.md)
 - **Infer no owner, and no missing point.** What two situations with opposite answers both show proves nothing. Ask the operator, or refuse.
   - [A rehearsal or a clone became a repository's owner](../bugs/rehearsal-becomes-the-owner.md)
@@ -33,6 +34,7 @@ Each rule is followed by the bugs that taught it.
   - [`--as-of` gave a replaced cluster's point](../bugs/as-of-infers-who-served.md)
   - [An early take-over hid the tables that were not restored](../bugs/early-take-over-hides-tables.md)
   - [A promotion took a copy for the repository](../bugs/promotion-takes-a-copy-for-the-repository.md)
+  - [A planned move trusted a replica under the same URL](../bugs/replica-under-the-same-url.md)
   - [A promoted cluster became its own repository's standby](../bugs/owner-follows-its-own-repository.md)
   - [A second standby hid a promotion](../bugs/second-standby-hides-a-promotion.md)
   - [A rollback voided a promotion's take-over](../bugs/rollback-voids-a-take-over.md)
@@ -69,6 +71,7 @@ Each rule is followed by the bugs that taught it.
 - **Work that is thrown away is not progress.** A retry counts only once it gets further than the last.
   - [A backup whose large files were refused ran for ever with no reason](../restore/other-clouds.md#what-the-tests-found)
   - [`backups copy` never ended beside a standing backup that pruned](../bugs/copy-chases-a-pruning-source.md)
+  - [`backups prune` never ended beside one](../bugs/prune-starves-beside-a-standing-prune.md)
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
   - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
@@ -48,6 +49,11 @@ func (a *azureBucket) Do(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return a.transport.Do(req)
+}
+
+func (a *azureBucket) endpoint() string {
+	unsigned, _, _ := strings.Cut(a.client.URL(), "?")
+	return unsigned
 }
 
 func (a *azureBucket) reloadCredentials() { a.tokens.reload() }

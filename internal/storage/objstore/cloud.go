@@ -29,6 +29,8 @@ type bucket interface {
 	list(ctx context.Context, prefix, after, token string) (page []Entry, next string, err error)
 	// reloadCredentials makes later requests fetch their credentials again.
 	reloadCredentials()
+	// endpoint returns the server that the URL and the process's settings have chosen. It may be "" for the cloud's usual one.
+	endpoint() string
 }
 
 type putMode int
@@ -57,6 +59,15 @@ func openCloud(ctx context.Context, at location, o Options) (Store, error) {
 		return nil, err
 	}
 	return &cloudStore{at, b, t}, nil
+}
+
+// Endpoint returns the server that this process's settings have chosen for a URL that names none, or else "".
+// With different ones, two processes may reach different stores through one URL.
+func (p RetryingStore) Endpoint() string {
+	if s, ok := p.store.(*cloudStore); ok && s.at.options["endpoint"] == "" {
+		return strings.TrimRight(s.bucket.endpoint(), "/")
+	}
+	return ""
 }
 
 func (s *cloudStore) key(name string) string { return path.Join(s.at.prefix, name) }

@@ -53,6 +53,8 @@ func openGCS(_ context.Context, at location, t *transport) (bucket, error) {
 	return &gcsBucket{endpoint + objects, endpoint + "/upload" + objects, t, newCredentials(at, fetch)}, nil
 }
 
+func (g *gcsBucket) endpoint() string { return g.objectsURL }
+
 func (g *gcsBucket) reloadCredentials() { g.tokens.reload() }
 
 func (g *gcsBucket) newRequest(ctx context.Context, method, url string, body io.Reader) (*http.Request, error) {

@@ -139,6 +139,8 @@ func omitAcceptEncoding(stack *middleware.Stack) error {
 	return nil
 }
 
+func (s *s3Bucket) endpoint() string { return aws.ToString(s.client.Options().BaseEndpoint) }
+
 func (s *s3Bucket) reloadCredentials() { s.credentials.reload() }
 
 func (s *s3Bucket) get(ctx context.Context, key string, offset, length int64) (Object, error) {

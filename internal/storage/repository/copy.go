@@ -182,9 +182,18 @@ func (c *copier) openPresent(ctx context.Context) error {
 // so it then looks again. Of the points that have come since the first look it wants only the last, or it might never catch up.
 func (c *copier) copyPoints(ctx context.Context) error {
 	var first, missed []string
+	later := map[string]outline{}
 	for range sourceLooks {
-		from, err := c.copyHistory(ctx)
+		from, err := c.readSource(ctx)
 		if err != nil {
+			return err
+		} else if first == nil {
+			first = from.listed
+		}
+		passed, err := c.superseded(ctx, from, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return has(first, id) }), later)
+		if err != nil {
+			return err
+		} else if err := c.copyHistory(ctx, from); err != nil {
 			return err
 		}
 		if err := c.setAside(ctx, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return !from.SetAside(id) })); err != nil {
@@ -192,13 +201,6 @@ func (c *copier) copyPoints(ctx context.Context) error {
 		}
 		if i := slices.IndexFunc(missed, func(id string) bool { return has(from.listed, id) }); i >= 0 {
 			return fmt.Errorf("%w: the source lists %s, but does not serve it", ErrNoPoint, rootName(missed[i]))
-		}
-		if first == nil {
-			first = from.listed
-		}
-		passed, err := c.superseded(ctx, from, slices.DeleteFunc(slices.Clone(from.listed), func(id string) bool { return has(first, id) }))
-		if err != nil {
-			return err
 		}
 		wanted := slices.DeleteFunc(c.notDone(from.listed), func(id string) bool { return has(passed, id) })
 		err = eachOf(ctx, c.from, c.key, wanted, func(id string, b *backup.Backup, err error) error {
@@ -218,14 +220,17 @@ func (c *copier) copyPoints(ctx context.Context) error {
 }
 
 // superseded returns, in order, those of some of the source's points that no prune has to keep, since later ones stand in for them.
-func (c *copier) superseded(ctx context.Context, from *State, ids []string) (passed []string, _ error) {
+// It adds their outlines to known, so that the next look needs only young roots, which no prune is about to delete.
+func (c *copier) superseded(ctx context.Context, from *State, ids []string, known map[string]outline) (passed []string, _ error) {
+	unread := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return known[id].Point != nil })
+	err := eachOf(ctx, c.from, c.key, unread, readable(func(b *backup.Backup) { known[b.Point.ID] = outline{b.Point, b.Missing.Count > 0} }))
 	var points []*backup.Point
 	partial := map[string]bool{}
-	err := eachOf(ctx, c.from, c.key, ids, readable(func(b *backup.Backup) {
-		if id := b.Point.ID; !from.unknown(id) {
-			points, partial[id] = append(points, b.Point), b.Missing.Count > 0
+	for _, id := range ids {
+		if o := known[id]; o.Point != nil && !from.unknown(id) {
+			points, partial[id] = append(points, o.Point), o.partial
 		}
-	}))
+	}
 	kept := from.lastOfEachOwner(points, partial)
 	for _, p := range points {
 		if !kept[p.ID] {
@@ -235,8 +240,8 @@ func (c *copier) superseded(ctx context.Context, from *State, ids []string) (pas
 	return passed, err
 }
 
-// copyHistory has the destination's history cover the source's points, and returns the source's state.
-func (c *copier) copyHistory(ctx context.Context) (*State, error) {
+// readSource returns the source's state, unless that may not be copied.
+func (c *copier) readSource(ctx context.Context) (*State, error) {
 	from, err := readWholeState(ctx, c.from)
 	if err == nil {
 		err = from.InferTerms(ctx, c.from, c.key)
@@ -252,6 +257,11 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 	} else if len(from.points()) == 0 {
 		return nil, fmt.Errorf("%w: the source shows none", ErrNoPoint)
 	}
+	return from, nil
+}
+
+// copyHistory has the destination's history cover the source's points.
+func (c *copier) copyHistory(ctx context.Context, from *State) error {
 	var counted []string
 	to, err := extend(ctx, c.to, c.key, func(to *State) (*history, error) {
 		if err := to.InferTerms(ctx, c.to, c.key); err != nil {
@@ -269,7 +279,7 @@ func (c *copier) copyHistory(ctx context.Context) (*State, error) {
 		err = fmt.Errorf("at the destination: %w", err)
 	}
 	c.takeOver, c.source, c.follows = false, from, err == nil && (to.number == 0 || to.continues(from.history))
-	return from, err
+	return err
 }
 
 // setAside has the destination's history leave out some points before their roots arrive, apart from any that it already counts.

@@ -131,7 +131,7 @@ func readWholeState(ctx context.Context, store Store) (*State, error) {
 
 // readHistory returns the state of a repository whose points have just been listed.
 func readHistory(ctx context.Context, store Store, l pointList) (_ *State, err error) {
-	s := &State{listed: l.ids, hidden: l.hidden}
+	s := &State{endpoint: store.Endpoint(), listed: l.ids, hidden: l.hidden}
 	if err := s.readLastEntry(ctx, store); err != nil {
 		return nil, err
 	}

@@ -200,6 +200,8 @@ func (h *history) remember(others ...history) {
 // A State is what one look at a repository has shown: its points, and then its history.
 type State struct {
 	history
+	// endpoint is that of the store from which it was read: see home.go.
+	endpoint string
 	// number is that of the last entry. If it is zero there is none, and every point counts as admitted.
 	number uint64
 	// lost says that there is none although the marker tells of a history.

@@ -14,17 +14,18 @@ import (
 // bytes and no mark of a copy, so only the home can show that no later point exists.
 //
 // A term's id is NONCE.STORE-PLACE, and names the home twice. PLACE leaves out the URL's profile, so that an owner may change
-// its credentials. STORE has it, since a profile may also choose another store, and takes the repository's key to compute.
+// its credentials. STORE has it, and any endpoint from the process's settings, since either may choose another store.
+// It takes the repository's key to compute.
 // The sixth release left out STORE, and the fifth both.
 
 // placeOf returns the PLACE of a normalized URL.
 func placeOf(at string) string { return hexDigest([]byte(objstore.Place(at)))[:16] }
 
-// storeOf returns the STORE of a normalized URL.
-func storeOf(at string, key *backup.Key) string {
+// storeOf returns the STORE of the normalized URL at which s was read.
+func (s *State) storeOf(at string, key *backup.Key) string {
 	_, query, _ := strings.Cut(at, "?")
 	options, _ := url.ParseQuery(query) // a folder has none
-	name := historyFolder + "/" + placeOf(at) + "/" + options.Get("profile")
+	name := historyFolder + "/" + placeOf(at) + "/" + options.Get("profile") + s.endpoint
 	sum := sha256.Sum256([]byte(name))
 	key.ObjectKey().Apply(name, 0, sum[:])
 	return hex.EncodeToString(sum[:8])
@@ -51,7 +52,7 @@ func (s *State) HomeAt(at string, key *backup.Key) Home {
 		return NotHome
 	case len(parts) == 1:
 		return MaybeHome
-	case parts[1] == storeOf(at, key):
+	case parts[1] == s.storeOf(at, key):
 		return IsHome
 	}
 	return NotHome

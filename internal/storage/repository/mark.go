@@ -24,6 +24,12 @@ var jobObject = regexp.MustCompile(`^((?:data|pages)/([0-9a-f]{16}))/\d+/[0-9a-f
 // errNoneShows stops a prune, since the folder of roots may only be away, and then everything would look unneeded.
 var errNoneShows = errors.New("the repository shows no recovery point, so no data was deleted")
 
+// scanTries bounds how often a scan starts again. Any other prune may make it do so once, and a standing backup's never cease.
+const scanTries = 16
+
+var errOvertaken = errors.New("the expired points are deleted, but not their objects, since other prunes keep interrupting this one; " +
+	"those delete the objects too, or to do that now, `job pause` the standing backup and repeat the command")
+
 // A marker finds out which objects nothing needs.
 type marker struct {
 	store   Store
@@ -152,7 +158,7 @@ func (m *marker) markHold(ctx context.Context, h Hold) error {
 // Every later job takes its hold on a point that is covered in one of these ways, and stores only unlisted objects.
 // The Promela model is internal/replication/model/prunes.pml.
 func (m *marker) scan(ctx context.Context, requests *unanswered) error {
-	for {
+	for range scanTries {
 		own := Hold{Kind: scanHold, Owner: backup.NewID()}
 		err := m.scanUnder(ctx, own)
 		cleanup, cancel := afterInterrupt(ctx)
@@ -162,6 +168,7 @@ func (m *marker) scan(ctx context.Context, requests *unanswered) error {
 			return err
 		}
 	}
+	return errOvertaken
 }
 
 func (m *marker) scanUnder(ctx context.Context, own Hold) error {

@@ -68,6 +68,7 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (P
 	if err := Check(ctx, store, key); err != nil {
 		return Pruned{}, err
 	}
+	_ = o.Standing.releaseSpent(ctx, store) // or else the next prune does; a store that is full must not stop this one
 	p := &pruner{standing: o.Standing, marker: marker{store: store, key: key, ignored: map[string]bool{}, garbage: map[string]int64{}, read: map[string]bool{}}}
 	ctx, p.requests = watchRequests(ctx)
 	ctx, p.clock = objstore.WithClock(ctx)

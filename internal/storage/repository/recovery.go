@@ -33,7 +33,7 @@ func (a Addition) admitLate(ctx context.Context, id string) error {
 		if err := author.checkStillOwns(s); err != nil || s.Newest >= a.EndsTenure {
 			return nil, err
 		}
-		h := author.nextEntry(s, author.termEnding(a.Key, false), a.Folder, id, true)
+		h := author.nextEntry(s, author.termEnding(s, a.Key, false), a.Folder, id, true)
 		return h, author.Ledger.Record(last(h.Terms).Position)
 	})
 	return err

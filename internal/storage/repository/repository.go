@@ -53,6 +53,7 @@ type Store interface {
 	backup.RangeSource
 	Delete(ctx context.Context, name string) error
 	Sweep(ctx context.Context, folder string, keep func(name string) bool) error
+	Endpoint() string
 }
 
 // TimeLayout writes a point's time exactly.

@@ -3,8 +3,10 @@ package repository
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // A standing backup prunes again and again, so its prunes must not read every kept point. They read each root once.
@@ -15,7 +17,42 @@ import (
 type Standing struct {
 	// Author must own the repository, or nothing is deleted.
 	Author Author
-	known  map[string]outline
+	// Patience is how long a prune waits for other prunes' scans, before it takes them for killed ones and makes them start again.
+	Patience time.Duration
+	known    map[string]outline
+	spent    []spentNotice
+}
+
+// giveWay waits for the scans among some holds to end. Nothing but their progress rests on that. s may be nil.
+func (s *Standing) giveWay(ctx context.Context, store Store, holds []Hold) {
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Patience)
+	defer cancel()
+	for _, h := range holds {
+		for runs := h.Kind == scanHold; runs && parallel.Sleep(ctx, time.Second); {
+			runs, _ = exists(ctx, store, h.object())
+		}
+	}
+}
+
+// A spentNotice is that of a prune whose deletions have all been answered, but which the store has kept from releasing it.
+type spentNotice struct {
+	Hold
+	requests *unanswered
+}
+
+// releaseSpent tries again to release the earlier prunes' notices. s may be nil.
+func (s *Standing) releaseSpent(ctx context.Context, store Store) error {
+	for s != nil && len(s.spent) > 0 {
+		n := s.spent[0]
+		if err := n.requests.release(ctx, store, n.Hold); err != nil {
+			return err
+		}
+		s.spent = s.spent[1:]
+	}
+	return nil
 }
 
 // An outline is all that the choice of points needs from a root.

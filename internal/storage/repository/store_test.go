@@ -40,6 +40,8 @@ func (s store) url() string {
 	return fmt.Sprintf("/%p", s.memory)
 }
 
+func (store) Endpoint() string { return "" }
+
 func (s store) with(before func(verb, name string) error) store { return store{s.memory, before} }
 
 func (s store) Get(ctx context.Context, name string) (io.ReadCloser, error) {

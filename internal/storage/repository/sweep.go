@@ -40,6 +40,7 @@ func (p *pruner) deleteChosen(ctx context.Context) error {
 		s.notice.Attempt = standingNotice
 	}
 	roots := slices.Concat(p.hidden, p.result.Points)
+	p.standing.giveWay(ctx, p.store, p.released)
 	err := s.deleteHolds(ctx)
 	if err == nil && len(roots)+len(p.garbage) > 0 {
 		err = s.begin(ctx)
@@ -182,7 +183,11 @@ func (s *sweep) endNotice(ctx context.Context) error {
 		s.result.Holds = append(s.result.Holds, s.notice)
 		_ = s.announce(ctx, pending) // or else the first notice covers them
 	} else if s.announced {
-		return s.requests.release(ctx, s.store, s.notice)
+		err := s.requests.release(ctx, s.store, s.notice)
+		if err != nil && s.standing != nil {
+			s.standing.spent = append(s.standing.spent, spentNotice{s.notice, s.requests})
+		}
+		return err
 	}
 	return nil
 }

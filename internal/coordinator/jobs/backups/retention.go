@@ -29,6 +29,8 @@ const (
 	// After a prune the job rests pruneRest times as long as that took, and after a failure at least failedPruneRest.
 	pruneRest       = 4
 	failedPruneRest = time.Minute
+	// scanPatience is how long a prune gives way to an operator's.
+	scanPatience = 20 * time.Second
 	// pruneExit is how long the end of a run waits for a prune to release its holds.
 	pruneExit = time.Second
 )
@@ -85,7 +87,7 @@ func (r *run) startPrunes() (stop func()) {
 // keepPruning stops while the job is paused. It prunes only after a point of this run, which shows that the cluster still owns the repository and has its key.
 func (r *run) keepPruning(ctx context.Context, job *pb.JobRecord) {
 	request, points := job.Backup.Request, job.Backup.Standing.Points
-	options := repository.PruneOptions{Retention: rulesOf(request.Keep), Standing: &repository.Standing{}}
+	options := repository.PruneOptions{Retention: rulesOf(request.Keep), Standing: &repository.Standing{Patience: scanPatience}}
 	options.LongestGap = max(time.Duration(request.EveryMs)*time.Millisecond, options.Within/pruneGrowth)
 	due := func(v *health.View) bool {
 		s := r.record.Backup.Standing
