@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -65,8 +66,32 @@ func (p grace) forZone(v *health.View, s *pb.Shard, node string) time.Duration {
 	if job == nil || !v.Status(node).Met() || p.wantedFirst(v, job, s) {
 		return p.with(s)
 	}
-	ran := v.Now.Sub(time.UnixMilli(job.OpenedMs)) - v.Away(node)
-	return min(p.with(s)+max(0, ran), AbsenceTimeout)
+	return longerForZone(v, job, p.with(s), v.Away(node))
+}
+
+// longerForZone adds to a wait the time that a job had run before a zone went away.
+func longerForZone(v *health.View, job *pb.JobRecord, wait, away time.Duration) time.Duration {
+	ran := v.Now.Sub(time.UnixMilli(job.OpenedMs)) - away
+	return min(wait+max(0, ran), AbsenceTimeout)
+}
+
+// AwaitedZone returns a zone that is away and keeps its part of a job's hidden tables, and about how much longer it does, or "".
+func AwaitedZone(v *health.View, job *pb.JobRecord) (zone string, left time.Duration) {
+	outages := v.ZoneOutages()
+	if len(outages) == 0 || catalog.Loaded(job) {
+		return "", 0
+	}
+	p := NewRound(v).newGrace()
+	for _, node := range v.Absent() {
+		n, away := v.Node(node), v.Away(node)
+		if _, out := outages[n.Zone]; !out || away <= 0 || !v.Status(node).Met() || v.Holding(node).Replicas == 0 {
+			continue
+		}
+		if rest := longerForZone(v, job, max(p.hidden[job.Number], p.least), away) - away; rest > left {
+			zone, left = n.Zone, rest
+		}
+	}
+	return zone, left
 }
 
 // wantedFirst reports whether the operator has asked for a table that waits for s. A shard that was sealed by then keeps its old priority.

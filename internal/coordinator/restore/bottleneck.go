@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
@@ -98,7 +100,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	case v.MostAreLate() && !v.Overloaded():
 		return "most nodes are heard late: the processors or the network are overloaded"
 	case len(absent) > 0:
-		return units.Some(absent) + " away; other nodes take the work unless that ends soon"
+		return absence(v, job, absent)
 	case v.Now.Sub(flow.Throttled) < schedule.Recent:
 		return "the store is throttling"
 	case flow.StoreCrawls() && 2*crawling > len(nodes) && snapshots == "":
@@ -127,6 +129,14 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return limitWords[pb.JobReport_PROCESSOR]
 	}
 	return limitWords[usual]
+}
+
+// absence says what becomes of the work of a job's absent nodes.
+func absence(v *health.View, job *pb.JobRecord, absent []string) string {
+	if zone, left := balance.AwaitedZone(v, job); zone != "" {
+		return fmt.Sprintf("zone %s is away; hidden tables wait for it for up to %s more, except those of `longshore job first`", zone, (left + time.Second).Truncate(time.Second))
+	}
+	return units.Some(absent) + " away; other nodes take the work unless that ends soon"
 }
 
 // heldBack says what one of a job's loaded shards waits for before its tables can open, or is empty.
