@@ -7,6 +7,7 @@ Each rule is followed by the bugs that taught it.
   - [A job counted a table whose shard was lost between its publishing and its report](../bugs/lost-shard-counts-as-restored.md)
   - [A restore succeeded on a cluster that was neither compact nor balanced](../bugs/success-past-the-bounds.md)
   - [A restore succeeded on what was planned, and not on what was so](../bugs/success-judged-by-the-plan.md)
+  - [A restore succeeded past the balance bound beside drains, or just before a split](../bugs/success-past-the-bound-beside-drains-and-splits.md)
 - **Changing a table in place is no exception to a restore's promises.** What is known to be equal saves a download, and never the reading.
   - [A rollback succeeded, and its table could not be read](../bugs/rollback-succeeds-over-rot.md)
   - [A rollback opened a table whose copies could not be repaired](../bugs/rollback-opens-a-shard-that-cannot-be-repaired.md)
@@ -28,6 +29,10 @@ Each rule is followed by the bugs that taught it.
   - [A restore hung on a shard whose appointed leader never began](../bugs/sleeping-under-a-leader-that-never-began.md)
   - [`status` said that nothing was wrong with a cluster that needed an operator](../bugs/status-missed-outcomes.md)
   - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
+  - [Bytes that arrived wrong counted as progress](../bugs/corrupting-path-stalls-a-restore.md)
+  - [So did a trickle of them](../bugs/late-replicas-wait-for-a-crawling-store.md)
+- **Choose again when a reason for the choice changes.** A shard is looked at only when something marks it.
+  - [A shard waited for ever for the late replica that could not read the store](../bugs/rescuer-is-never-changed.md)
 - **What cannot be undone needs lasting evidence.** Judge a fact about the whole job once, from all its nodes, and count no time in which a node had no work or held itself up.
   - [Sound nodes gave late replicas up to snapshots while the backup was readable](../bugs/late-replicas-given-up-needlessly.md)
 - **Reports describe different moments.** One that has yet to arrive is no bad news.

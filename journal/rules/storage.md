@@ -21,6 +21,10 @@ Each rule is followed by the bugs that taught it.
   - [A burst of values of 64 KiB filled a leader's disk for good](../bugs/many-small-puts-fill-a-disk.md)
   - [A node that caught up filled its own disk to the last byte](../bugs/returning-node-fills-its-disk.md)
   - [Rewriting another program's files filled the disks](../bugs/conversion-filled-disks.md)
+- **A load's bytes are counted once, and stay within the plan.** A copy that would not fit is not made.
+  - [A slow download was moved between nodes for ever](../bugs/download-counted-twice.md)
+  - [Rewritten small tables outgrew their plan](../bugs/rewrites-outgrow-the-plan.md)
+  - [A `--verify-only` job filled the disks before its plan was whole](../bugs/verify-only-deadlocks.md)
 - **Freeing space takes space.** Deletes write to the log, and rewrites copy live data. Bound both.
   - [Deletes filled full disks for good](../bugs/deletes-fill-full-disks.md)
   - [Dropping tables during a backup filled every disk](../bugs/drops-fill-disks.md)
