@@ -723,7 +723,9 @@ type CatchUpRequest struct {
 	Patch uint64                 `protobuf:"varint,1,opt,name=patch,proto3" json:"patch,omitempty"`
 	Parts []*HeldPart            `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Each part's version is a fence, and the answer is to have all the writes before that.
-	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Names the leader's attempt. Writes that another attempt was given may have died with it, so they are sent again.
+	Attempt       uint64 `protobuf:"fixed64,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +779,13 @@ func (x *CatchUpRequest) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *CatchUpRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type HeldPart struct {
@@ -954,11 +963,12 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\fCheckRequest\x128\n" +
 	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.longshore.internal.FileR\aextents\"\x0f\n" +
-	"\rCheckResponse\"r\n" +
+	"\rCheckResponse\"\x8c\x01\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
 	"\x05patch\x18\x01 \x01(\x04R\x05patch\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.longshore.internal.HeldPartR\x05parts\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"Q\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\x06R\aattempt\"Q\n" +
 	"\bHeldPart\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\x06R\x04held\x121\n" +
 	"\x04part\x18\x02 \x01(\v2\x1d.longshore.internal.TablePartR\x04part\"f\n" +

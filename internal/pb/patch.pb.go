@@ -84,6 +84,68 @@ func (x *PatchFile) GetNodes() []string {
 	return nil
 }
 
+// Progress is one entry in the record of a rollback's comparison: see rewind_progress.go.
+type Progress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*Progress_Table      `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Files  []*PatchFile           `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// The tables for which the earlier entries no longer count.
+	Withdrawn     []uint64 `protobuf:"varint,3,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_internal_pb_patch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_patch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Progress) GetTables() []*Progress_Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Progress) GetFiles() []*PatchFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Progress) GetWithdrawn() []uint64 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
 type StageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog's revision at which the patch was begun.
@@ -103,7 +165,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_internal_pb_patch_proto_msgTypes[1]
+	mi := &file_internal_pb_patch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +177,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[1]
+	mi := &file_internal_pb_patch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +190,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StageRequest) GetPatch() uint64 {
@@ -184,7 +246,7 @@ type FoundWrites struct {
 
 func (x *FoundWrites) Reset() {
 	*x = FoundWrites{}
-	mi := &file_internal_pb_patch_proto_msgTypes[2]
+	mi := &file_internal_pb_patch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +258,7 @@ func (x *FoundWrites) String() string {
 func (*FoundWrites) ProtoMessage() {}
 
 func (x *FoundWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[2]
+	mi := &file_internal_pb_patch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +271,7 @@ func (x *FoundWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundWrites.ProtoReflect.Descriptor instead.
 func (*FoundWrites) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FoundWrites) GetTable() uint64 {
@@ -237,7 +299,7 @@ type ListedChanges struct {
 
 func (x *ListedChanges) Reset() {
 	*x = ListedChanges{}
-	mi := &file_internal_pb_patch_proto_msgTypes[3]
+	mi := &file_internal_pb_patch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +311,7 @@ func (x *ListedChanges) String() string {
 func (*ListedChanges) ProtoMessage() {}
 
 func (x *ListedChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[3]
+	mi := &file_internal_pb_patch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +324,7 @@ func (x *ListedChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedChanges.ProtoReflect.Descriptor instead.
 func (*ListedChanges) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListedChanges) GetTable() uint64 {
@@ -296,7 +358,7 @@ type StageResponse struct {
 
 func (x *StageResponse) Reset() {
 	*x = StageResponse{}
-	mi := &file_internal_pb_patch_proto_msgTypes[4]
+	mi := &file_internal_pb_patch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +370,7 @@ func (x *StageResponse) String() string {
 func (*StageResponse) ProtoMessage() {}
 
 func (x *StageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[4]
+	mi := &file_internal_pb_patch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +383,7 @@ func (x *StageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageResponse.ProtoReflect.Descriptor instead.
 func (*StageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageResponse) GetStoreBytes() int64 {
@@ -365,7 +427,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_internal_pb_patch_proto_msgTypes[5]
+	mi := &file_internal_pb_patch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +439,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[5]
+	mi := &file_internal_pb_patch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +452,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Staged) GetFile() *PatchFile {
@@ -426,7 +488,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_internal_pb_patch_proto_msgTypes[6]
+	mi := &file_internal_pb_patch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +500,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[6]
+	mi := &file_internal_pb_patch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +513,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepRequest) GetPatch() uint64 {
@@ -483,7 +545,7 @@ type KeepResponse struct {
 
 func (x *KeepResponse) Reset() {
 	*x = KeepResponse{}
-	mi := &file_internal_pb_patch_proto_msgTypes[7]
+	mi := &file_internal_pb_patch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +557,7 @@ func (x *KeepResponse) String() string {
 func (*KeepResponse) ProtoMessage() {}
 
 func (x *KeepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[7]
+	mi := &file_internal_pb_patch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +570,7 @@ func (x *KeepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepResponse.ProtoReflect.Descriptor instead.
 func (*KeepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{8}
 }
 
 type ApplyRequest struct {
@@ -528,7 +590,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_internal_pb_patch_proto_msgTypes[8]
+	mi := &file_internal_pb_patch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +602,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[8]
+	mi := &file_internal_pb_patch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +615,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ApplyRequest) GetPatch() uint64 {
@@ -603,7 +665,7 @@ type PatchRoute struct {
 
 func (x *PatchRoute) Reset() {
 	*x = PatchRoute{}
-	mi := &file_internal_pb_patch_proto_msgTypes[9]
+	mi := &file_internal_pb_patch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +677,7 @@ func (x *PatchRoute) String() string {
 func (*PatchRoute) ProtoMessage() {}
 
 func (x *PatchRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[9]
+	mi := &file_internal_pb_patch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +690,7 @@ func (x *PatchRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchRoute.ProtoReflect.Descriptor instead.
 func (*PatchRoute) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PatchRoute) GetStart() []byte {
@@ -664,7 +726,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_internal_pb_patch_proto_msgTypes[10]
+	mi := &file_internal_pb_patch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[10]
+	mi := &file_internal_pb_patch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ApplyResponse) GetSpans() []*KeySpan {
@@ -716,7 +778,7 @@ type PatchWrites struct {
 
 func (x *PatchWrites) Reset() {
 	*x = PatchWrites{}
-	mi := &file_internal_pb_patch_proto_msgTypes[11]
+	mi := &file_internal_pb_patch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +790,7 @@ func (x *PatchWrites) String() string {
 func (*PatchWrites) ProtoMessage() {}
 
 func (x *PatchWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[11]
+	mi := &file_internal_pb_patch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +803,7 @@ func (x *PatchWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchWrites.ProtoReflect.Descriptor instead.
 func (*PatchWrites) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PatchWrites) GetBatches() []*ShardBatch {
@@ -761,7 +823,7 @@ type PatchWritten struct {
 
 func (x *PatchWritten) Reset() {
 	*x = PatchWritten{}
-	mi := &file_internal_pb_patch_proto_msgTypes[12]
+	mi := &file_internal_pb_patch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +835,7 @@ func (x *PatchWritten) String() string {
 func (*PatchWritten) ProtoMessage() {}
 
 func (x *PatchWritten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[12]
+	mi := &file_internal_pb_patch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +848,7 @@ func (x *PatchWritten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchWritten.ProtoReflect.Descriptor instead.
 func (*PatchWritten) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PatchWritten) GetFailed() map[uint32]*PatchRefusal {
@@ -807,7 +869,7 @@ type PatchRefusal struct {
 
 func (x *PatchRefusal) Reset() {
 	*x = PatchRefusal{}
-	mi := &file_internal_pb_patch_proto_msgTypes[13]
+	mi := &file_internal_pb_patch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +881,7 @@ func (x *PatchRefusal) String() string {
 func (*PatchRefusal) ProtoMessage() {}
 
 func (x *PatchRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_patch_proto_msgTypes[13]
+	mi := &file_internal_pb_patch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +894,7 @@ func (x *PatchRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchRefusal.ProtoReflect.Descriptor instead.
 func (*PatchRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_patch_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PatchRefusal) GetReason() string {
@@ -849,6 +911,154 @@ func (x *PatchRefusal) GetLeader() string {
 	return ""
 }
 
+type Progress_Table struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Those that have been compared since the last entry. Each replaces any earlier one that it overlaps.
+	Ranges []*Progress_Range `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The positions of the entry's files that have the writes for those.
+	Files         []uint32 `protobuf:"varint,3,rep,packed,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress_Table) Reset() {
+	*x = Progress_Table{}
+	mi := &file_internal_pb_patch_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress_Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress_Table) ProtoMessage() {}
+
+func (x *Progress_Table) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_patch_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress_Table.ProtoReflect.Descriptor instead.
+func (*Progress_Table) Descriptor() ([]byte, []int) {
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Progress_Table) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Progress_Table) GetRanges() []*Progress_Range {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Progress_Table) GetFiles() []uint32 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type Progress_Range struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The node that holds it, and its id there.
+	Node   string    `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Held   uint64    `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Result *Compared `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// The node has read it from the disk.
+	Read          bool `protobuf:"varint,6,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress_Range) Reset() {
+	*x = Progress_Range{}
+	mi := &file_internal_pb_patch_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress_Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress_Range) ProtoMessage() {}
+
+func (x *Progress_Range) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_patch_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress_Range.ProtoReflect.Descriptor instead.
+func (*Progress_Range) Descriptor() ([]byte, []int) {
+	return file_internal_pb_patch_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Progress_Range) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Progress_Range) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Progress_Range) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Progress_Range) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Progress_Range) GetResult() *Compared {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Progress_Range) GetRead() bool {
+	if x != nil {
+		return x.Read
+	}
+	return false
+}
+
 var File_internal_pb_patch_proto protoreflect.FileDescriptor
 
 const file_internal_pb_patch_proto_rawDesc = "" +
@@ -857,7 +1067,22 @@ const file_internal_pb_patch_proto_rawDesc = "" +
 	"\tPatchFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xa4\x02\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xa8\x03\n" +
+	"\bProgress\x12:\n" +
+	"\x06tables\x18\x01 \x03(\v2\".longshore.internal.Progress.TableR\x06tables\x123\n" +
+	"\x05files\x18\x02 \x03(\v2\x1d.longshore.internal.PatchFileR\x05files\x12\x1c\n" +
+	"\twithdrawn\x18\x03 \x03(\x04R\twithdrawn\x1ai\n" +
+	"\x05Table\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
+	"\x06ranges\x18\x02 \x03(\v2\".longshore.internal.Progress.RangeR\x06ranges\x12\x14\n" +
+	"\x05files\x18\x03 \x03(\rR\x05files\x1a\xa1\x01\n" +
+	"\x05Range\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x04R\x04held\x124\n" +
+	"\x06result\x18\x05 \x01(\v2\x1c.longshore.internal.ComparedR\x06result\x12\x12\n" +
+	"\x04read\x18\x06 \x01(\bR\x04read\"\xa4\x02\n" +
 	"\fStageRequest\x12\x14\n" +
 	"\x05patch\x18\x01 \x01(\x04R\x05patch\x129\n" +
 	"\x06listed\x18\x02 \x03(\v2!.longshore.internal.ListedChangesR\x06listed\x128\n" +
@@ -931,63 +1156,71 @@ func file_internal_pb_patch_proto_rawDescGZIP() []byte {
 	return file_internal_pb_patch_proto_rawDescData
 }
 
-var file_internal_pb_patch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_pb_patch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_pb_patch_proto_goTypes = []any{
-	(*PatchFile)(nil),     // 0: longshore.internal.PatchFile
-	(*StageRequest)(nil),  // 1: longshore.internal.StageRequest
-	(*FoundWrites)(nil),   // 2: longshore.internal.FoundWrites
-	(*ListedChanges)(nil), // 3: longshore.internal.ListedChanges
-	(*StageResponse)(nil), // 4: longshore.internal.StageResponse
-	(*Staged)(nil),        // 5: longshore.internal.Staged
-	(*KeepRequest)(nil),   // 6: longshore.internal.KeepRequest
-	(*KeepResponse)(nil),  // 7: longshore.internal.KeepResponse
-	(*ApplyRequest)(nil),  // 8: longshore.internal.ApplyRequest
-	(*PatchRoute)(nil),    // 9: longshore.internal.PatchRoute
-	(*ApplyResponse)(nil), // 10: longshore.internal.ApplyResponse
-	(*PatchWrites)(nil),   // 11: longshore.internal.PatchWrites
-	(*PatchWritten)(nil),  // 12: longshore.internal.PatchWritten
-	(*PatchRefusal)(nil),  // 13: longshore.internal.PatchRefusal
-	nil,                   // 14: longshore.internal.Staged.DeltasEntry
-	nil,                   // 15: longshore.internal.PatchWritten.FailedEntry
-	(*BackupSource)(nil),  // 16: longshore.internal.BackupSource
-	(*KeySpan)(nil),       // 17: longshore.internal.KeySpan
-	(*api.Write)(nil),     // 18: longshore.v1.Write
-	(*Slice)(nil),         // 19: longshore.internal.Slice
-	(*Totals)(nil),        // 20: longshore.internal.Totals
-	(*ShardBatch)(nil),    // 21: longshore.internal.ShardBatch
+	(*PatchFile)(nil),      // 0: longshore.internal.PatchFile
+	(*Progress)(nil),       // 1: longshore.internal.Progress
+	(*StageRequest)(nil),   // 2: longshore.internal.StageRequest
+	(*FoundWrites)(nil),    // 3: longshore.internal.FoundWrites
+	(*ListedChanges)(nil),  // 4: longshore.internal.ListedChanges
+	(*StageResponse)(nil),  // 5: longshore.internal.StageResponse
+	(*Staged)(nil),         // 6: longshore.internal.Staged
+	(*KeepRequest)(nil),    // 7: longshore.internal.KeepRequest
+	(*KeepResponse)(nil),   // 8: longshore.internal.KeepResponse
+	(*ApplyRequest)(nil),   // 9: longshore.internal.ApplyRequest
+	(*PatchRoute)(nil),     // 10: longshore.internal.PatchRoute
+	(*ApplyResponse)(nil),  // 11: longshore.internal.ApplyResponse
+	(*PatchWrites)(nil),    // 12: longshore.internal.PatchWrites
+	(*PatchWritten)(nil),   // 13: longshore.internal.PatchWritten
+	(*PatchRefusal)(nil),   // 14: longshore.internal.PatchRefusal
+	(*Progress_Table)(nil), // 15: longshore.internal.Progress.Table
+	(*Progress_Range)(nil), // 16: longshore.internal.Progress.Range
+	nil,                    // 17: longshore.internal.Staged.DeltasEntry
+	nil,                    // 18: longshore.internal.PatchWritten.FailedEntry
+	(*BackupSource)(nil),   // 19: longshore.internal.BackupSource
+	(*KeySpan)(nil),        // 20: longshore.internal.KeySpan
+	(*api.Write)(nil),      // 21: longshore.v1.Write
+	(*Slice)(nil),          // 22: longshore.internal.Slice
+	(*Totals)(nil),         // 23: longshore.internal.Totals
+	(*ShardBatch)(nil),     // 24: longshore.internal.ShardBatch
+	(*Compared)(nil),       // 25: longshore.internal.Compared
 }
 var file_internal_pb_patch_proto_depIdxs = []int32{
-	3,  // 0: longshore.internal.StageRequest.listed:type_name -> longshore.internal.ListedChanges
-	16, // 1: longshore.internal.StageRequest.source:type_name -> longshore.internal.BackupSource
-	2,  // 2: longshore.internal.StageRequest.found:type_name -> longshore.internal.FoundWrites
-	17, // 3: longshore.internal.StageRequest.read_back:type_name -> longshore.internal.KeySpan
-	18, // 4: longshore.internal.FoundWrites.writes:type_name -> longshore.v1.Write
-	19, // 5: longshore.internal.ListedChanges.slices:type_name -> longshore.internal.Slice
-	5,  // 6: longshore.internal.StageResponse.staged:type_name -> longshore.internal.Staged
-	0,  // 7: longshore.internal.Staged.file:type_name -> longshore.internal.PatchFile
-	14, // 8: longshore.internal.Staged.deltas:type_name -> longshore.internal.Staged.DeltasEntry
-	20, // 9: longshore.internal.Staged.read_back:type_name -> longshore.internal.Totals
-	0,  // 10: longshore.internal.KeepRequest.file:type_name -> longshore.internal.PatchFile
-	0,  // 11: longshore.internal.ApplyRequest.file:type_name -> longshore.internal.PatchFile
-	9,  // 12: longshore.internal.ApplyRequest.routes:type_name -> longshore.internal.PatchRoute
-	17, // 13: longshore.internal.ApplyResponse.spans:type_name -> longshore.internal.KeySpan
-	21, // 14: longshore.internal.PatchWrites.batches:type_name -> longshore.internal.ShardBatch
-	15, // 15: longshore.internal.PatchWritten.failed:type_name -> longshore.internal.PatchWritten.FailedEntry
-	20, // 16: longshore.internal.Staged.DeltasEntry.value:type_name -> longshore.internal.Totals
-	13, // 17: longshore.internal.PatchWritten.FailedEntry.value:type_name -> longshore.internal.PatchRefusal
-	1,  // 18: longshore.internal.Patches.Stage:input_type -> longshore.internal.StageRequest
-	6,  // 19: longshore.internal.Patches.Keep:input_type -> longshore.internal.KeepRequest
-	8,  // 20: longshore.internal.Patches.Apply:input_type -> longshore.internal.ApplyRequest
-	11, // 21: longshore.internal.Patches.Write:input_type -> longshore.internal.PatchWrites
-	4,  // 22: longshore.internal.Patches.Stage:output_type -> longshore.internal.StageResponse
-	7,  // 23: longshore.internal.Patches.Keep:output_type -> longshore.internal.KeepResponse
-	10, // 24: longshore.internal.Patches.Apply:output_type -> longshore.internal.ApplyResponse
-	12, // 25: longshore.internal.Patches.Write:output_type -> longshore.internal.PatchWritten
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 0: longshore.internal.Progress.tables:type_name -> longshore.internal.Progress.Table
+	0,  // 1: longshore.internal.Progress.files:type_name -> longshore.internal.PatchFile
+	4,  // 2: longshore.internal.StageRequest.listed:type_name -> longshore.internal.ListedChanges
+	19, // 3: longshore.internal.StageRequest.source:type_name -> longshore.internal.BackupSource
+	3,  // 4: longshore.internal.StageRequest.found:type_name -> longshore.internal.FoundWrites
+	20, // 5: longshore.internal.StageRequest.read_back:type_name -> longshore.internal.KeySpan
+	21, // 6: longshore.internal.FoundWrites.writes:type_name -> longshore.v1.Write
+	22, // 7: longshore.internal.ListedChanges.slices:type_name -> longshore.internal.Slice
+	6,  // 8: longshore.internal.StageResponse.staged:type_name -> longshore.internal.Staged
+	0,  // 9: longshore.internal.Staged.file:type_name -> longshore.internal.PatchFile
+	17, // 10: longshore.internal.Staged.deltas:type_name -> longshore.internal.Staged.DeltasEntry
+	23, // 11: longshore.internal.Staged.read_back:type_name -> longshore.internal.Totals
+	0,  // 12: longshore.internal.KeepRequest.file:type_name -> longshore.internal.PatchFile
+	0,  // 13: longshore.internal.ApplyRequest.file:type_name -> longshore.internal.PatchFile
+	10, // 14: longshore.internal.ApplyRequest.routes:type_name -> longshore.internal.PatchRoute
+	20, // 15: longshore.internal.ApplyResponse.spans:type_name -> longshore.internal.KeySpan
+	24, // 16: longshore.internal.PatchWrites.batches:type_name -> longshore.internal.ShardBatch
+	18, // 17: longshore.internal.PatchWritten.failed:type_name -> longshore.internal.PatchWritten.FailedEntry
+	16, // 18: longshore.internal.Progress.Table.ranges:type_name -> longshore.internal.Progress.Range
+	25, // 19: longshore.internal.Progress.Range.result:type_name -> longshore.internal.Compared
+	23, // 20: longshore.internal.Staged.DeltasEntry.value:type_name -> longshore.internal.Totals
+	14, // 21: longshore.internal.PatchWritten.FailedEntry.value:type_name -> longshore.internal.PatchRefusal
+	2,  // 22: longshore.internal.Patches.Stage:input_type -> longshore.internal.StageRequest
+	7,  // 23: longshore.internal.Patches.Keep:input_type -> longshore.internal.KeepRequest
+	9,  // 24: longshore.internal.Patches.Apply:input_type -> longshore.internal.ApplyRequest
+	12, // 25: longshore.internal.Patches.Write:input_type -> longshore.internal.PatchWrites
+	5,  // 26: longshore.internal.Patches.Stage:output_type -> longshore.internal.StageResponse
+	8,  // 27: longshore.internal.Patches.Keep:output_type -> longshore.internal.KeepResponse
+	11, // 28: longshore.internal.Patches.Apply:output_type -> longshore.internal.ApplyResponse
+	13, // 29: longshore.internal.Patches.Write:output_type -> longshore.internal.PatchWritten
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_patch_proto_init() }
@@ -1005,7 +1238,7 @@ func file_internal_pb_patch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_patch_proto_rawDesc), len(file_internal_pb_patch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,7 +78,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.ReadBack.began_ms":        7,
 	"longshore.internal.ReadBack.last_began_ms":   7,
 
-	"longshore.internal.StepRewind.open_groups": 7,
+	"longshore.internal.StepRewind.open_groups":   7,
+	"longshore.internal.StepRewind.note_progress": 7,
+	"longshore.internal.Rewind.progress":          7,
 
 	"longshore.v1.ControlJobRequest.from_copy": 7,
 	"longshore.internal.Following.from_copy":   7,

@@ -44,12 +44,19 @@ Each rule is followed by the bugs that taught it.
   - [`node maintain` counted on a member whose disk had just frozen](../bugs/maintain-counted-on-a-frozen-disk.md)
 - **Ask for a verdict, and combine no faults in the caller.** A new trouble is a condition of `NodeVerdict`, or a step of `Availability`.
   - [Which differences between the verdicts are deliberate](../cluster/verdicts.md)
+- **One node stops no patch.** Its step that cannot be undone waits for proof that it can be finished, and only progress is a sign of life.
+  - [One leader's broken path to the store stopped rollbacks, standbys and `diff`](../bugs/comparison-needs-every-leaders-path.md)
+  - [A patch was committed without its holders, or waited for the wrong one](../bugs/one-holder-keeps-a-rollback-closed.md)
+  - [One unavailable shard kept all the tables of a wave closed](../bugs/lost-shard-keeps-a-wave-closed.md)
+  - [A stuck disk kept a failback's promotion from ending](../bugs/stuck-disk-hangs-a-failback.md)
+  - [A new leader goes on only from what was recorded after it was staged](../restore/resuming-a-rollback.md)
 - **"Safe to stop" binds later decisions.** Plans, repair and balancing must all respect it.
   - [A plan placed shards on two nodes that had just been called safe to stop](../bugs/plan-ignores-new-maintenance.md)
   - [Repair deleted a voter while another member had been called safe to stop](../bugs/repair-beside-maintenance.md)
 - **Do not wait for a quiet moment.** Under steady load it never comes. Let competing kinds of work take turns.
   - [A steady flow of table changes starved drops, renames, restores and backups](../bugs/steady-table-changes-starve.md)
   - [A shard did not split while its tables were steadily dropped](../bugs/steady-drops-starve-splits.md)
+  - [A rollback of many tables kept a standing backup from adding points](../bugs/rollback-stops-all-points.md)
   - [A restore waited behind routine measurements](../bugs/restore-waits-for-routine-measurements.md)
 - **The observer may be the one that paused.** Count a timeout in several ticks, and ask again before declaring a process gone.
   - [A leader that had been paused called live nodes away](../bugs/paused-leader-blames-nodes.md)

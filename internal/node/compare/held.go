@@ -132,10 +132,10 @@ func (h *holdings) keysLeft(patch uint64) int64 {
 }
 
 // undo calls visit with the writes that undo those since the view. It fails if the part cannot tell them all.
-func (p *heldPart) undo(ctx context.Context, span keys.Span, visit func(*backup.Change) error) error {
+func (p *heldPart) undo(ctx context.Context, attempt uint64, span keys.Span, visit func(*backup.Change) error) error {
 	var unknown error
 	err := p.baseline.Earlier(ctx, span, func(key []byte) bool {
-		added, err := p.patched.addIfAbsent(key)
+		added, err := p.patched.addIfAbsent(key, attempt)
 		unknown = cmp.Or(unknown, err)
 		return added
 	}, visit)
@@ -161,7 +161,7 @@ func (s *Server) CatchUp(r *pb.CatchUpRequest, stream grpc.ServerStreamingServer
 					p = nil
 				}
 			}
-			response.Lost = p == nil || p.undo(ctx, part.Span(), func(c *backup.Change) error {
+			response.Lost = p == nil || p.undo(ctx, r.Attempt, part.Span(), func(c *backup.Change) error {
 				response.Writes = append(response.Writes, &api.Write{Key: c.Key, Value: c.Value, Delete: c.Deleted})
 				if weight += c.Weight(); weight < diff.ResponseBytes {
 					return nil

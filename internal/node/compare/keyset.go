@@ -40,7 +40,7 @@ type keySet struct {
 
 	mu                  sync.Mutex
 	compared            []digest
-	later               map[digest]struct{}
+	later               map[digest]uint64 // the attempt that was last given its write
 	unsorted, forgotten bool
 }
 
@@ -54,8 +54,9 @@ func (s *keySet) add(key []byte) {
 	}
 }
 
-// addIfAbsent takes a key that has been written since, and reports whether it is new. It fails if the set cannot tell, or keep it.
-func (s *keySet) addIfAbsent(key []byte) (added bool, _ error) {
+// addIfAbsent takes a key that has been written since, and reports whether it is new to an attempt of the leader's.
+// It fails if the set cannot tell, or keep it.
+func (s *keySet) addIfAbsent(key []byte, attempt uint64) (added bool, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unsorted {
@@ -64,15 +65,15 @@ func (s *keySet) addIfAbsent(key []byte) (added bool, _ error) {
 	}
 	d := digestOf(key)
 	_, compared := slices.BinarySearchFunc(s.compared, d, compareDigests)
-	if _, later := s.later[d]; compared || later {
+	if given, later := s.later[d]; compared || later && given == attempt {
 		return false, nil
-	} else if !s.makeRoomLocked() {
+	} else if !later && !s.makeRoomLocked() {
 		return false, errForgotten
 	}
 	if s.later == nil {
-		s.later = map[digest]struct{}{}
+		s.later = map[digest]uint64{}
 	}
-	s.later[d] = struct{}{}
+	s.later[d] = attempt
 	return true, nil
 }
 

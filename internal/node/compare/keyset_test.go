@@ -18,7 +18,7 @@ func TestAKeySetNeverGuesses(t *testing.T) {
 		added bool
 		err   error
 	}{{"a", false, nil}, {"b", false, nil}, {"c", true, nil}, {"c", false, nil}, {"d", false, errForgotten}, {"a", false, errForgotten}} {
-		if added, err := s.addIfAbsent([]byte(step.key)); added != step.added || !errors.Is(err, step.err) {
+		if added, err := s.addIfAbsent([]byte(step.key), 1); added != step.added || !errors.Is(err, step.err) {
 			t.Errorf("step %d gives %v and %v, want %+v", i, added, err, step)
 		}
 	}
