@@ -14,7 +14,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -178,9 +177,5 @@ func TestOneSmallDiskRefusesNoValueThatTheOthersHaveRoomFor(t *testing.T) {
 		return err
 	}
 	c.refused(finalAnswer("c"), api.Reason_REASON_NOT_LEADER, "")
-	err := finalAnswer("a")
-	if api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER {
-		err = nil
-	}
-	knownbug.Expect(t, "A leader with a very small disk refuses a large value that its followers have room for", "disk full", err)
+	c.refused(finalAnswer("a"), api.Reason_REASON_NOT_LEADER, "")
 }

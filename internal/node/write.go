@@ -45,6 +45,9 @@ func (t target) write(ctx context.Context, batch shard.Batch, premise *replicati
 		return refusal
 	}
 	release, err := r.n.holdRoom(batch.Writes)
+	if full, ok := errors.AsType[*replication.DiskFullError](err); ok {
+		full.HandingOver = r.group.Load().MakeWay(int64(batch.Size()))
+	}
 	if err != nil {
 		leave(false)
 		return err

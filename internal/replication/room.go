@@ -61,7 +61,7 @@ func (r *replica) checkFit(command []byte) error {
 // lackRoom returns the nodes of the followers that have no room for so many bytes, unless a majority has.
 func (r *replica) lackRoom(bytes int64) (nodes []string) {
 	for _, s := range r.roster().GetSeats() {
-		if p := r.peers[s.Node]; isVoter(s) && p != nil && bytes > ampleRoom-p.shortfall.Load() {
+		if isVoter(s) && bytes > r.roomAt(s.Id) {
 			nodes = append(nodes, s.Node)
 		}
 	}
@@ -123,7 +123,7 @@ func (r *replica) receiveNoRoom(l letter) {
 	if r.mayWithdraw(l.Match) {
 		r.leadership.nudge.rings = 0 // so that it is sent again soon
 	}
-	if r.full(l.From) && r.describeOffer(l.From).GetDataless() {
+	if r.full(l.From) && r.describeOffer(l.From).GetDataless() || !r.full(l.From) && r.missesTooLarge(l.From) {
 		r.beginSnapshot(l.From)
 	}
 }

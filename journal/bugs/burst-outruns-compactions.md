@@ -30,6 +30,6 @@
   It now steps down and stands late, so the two elect one of themselves without that entry (`TestALeaderMakesWayForFollowersThatHaveNoRoomForWhatItHasInherited`).
 - **Cost.** With 4 GiB free, none but one more `statfs` for each beat. In the third row puts were 41% slower. On nearly full disks a delete waited up to 6 s behind puts. Syncs on disks under 16 GiB also write the file's length; that was not measured.
   On ext4 volumes and a busy machine, the third row peaked at 98% and the fourth at 100%, and in the last one delete of 198 timed out after 10 s. All volumes came back to 96% or less.
-  Compactions can still take a disk to its last 1% for a moment.
+  Compactions can still take a disk to its last 1% for a moment. That stays so: they stop at half of the reserve, which leaves the logs their room, and to stop them sooner would [free less](deletes-free-no-space.md).
 - **Tests.** `TestAFollowerTakesNoValueThatOverflowsItsVolume`, `TestPutsWaitWhileDeletedEntriesCannotBeCompacted`, `TestAPutThatNoFollowerHasRoomForHoldsUpNoLaterCommand`, `TestALeaderRefusesAPutThatIsTooLargeForMostMembers`,
   `TestASmallDiskKeepsNoOldWriteAheadLogs` and `TestReplacedPairsFreeSpaceOnAFullDisk`. `TestWithdrawalsAndDatalessMembersLoseNothing` runs the simulation with disks that lack room for 5 s in every 12.

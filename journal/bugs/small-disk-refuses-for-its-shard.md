@@ -4,6 +4,8 @@
 - **How it showed.** A put of 4 MiB got a final `disk full` from a leader with 12 MiB, although the other two had room.
 - **Cause.** A leader must log every value itself, and hands over only once its disk is 95% full.
 - **A wrong guess.** Followers seemed to refuse too. The test passed without that fix, since they name the leader first, so it was taken out.
-- **Still open.** A leader refuses, as the manual says. It can give way only by counting as full or frozen, and both hold for the whole node. By reading, one large put would then move all of its leads,
-  and with another member down would fail the small puts that it has room for. That is worse than the refusal, so neither was built. A fix needs a handover of one shard that the planned leader does not undo.
-- **Test.** `TestOneSmallDiskRefusesNoValueThatTheOthersHaveRoomFor`, whose check of the leader is marked.
+- **Rejected.** Counting as full or frozen holds for the whole node. One large put would move all of its leads, and with another member down would fail the small puts that it has room for.
+- **Fix** (`replication/makeway.go`). If the others have room for the value, the leader hands over that one shard, and the client repeats the put. A member that is handed the lead by a planned leader with so little room keeps it for 10 s.
+- **A second fault behind it.** A follower that cannot log a value stayed behind for good, since only a full one was offered a snapshot. The loss of another node then stalled the shard. It is now sent a snapshot, which needs a quarter of the room, and if that does not fit either and it is needed, it [goes on with the log alone](full-replica-cannot-always-go-on.md).
+- **Cost.** Until the small disk has room for a snapshot, the shard has two current copies, as beside any full disk, and `status` says that the copy keeps failing. A planned leader with under 70 MB free gets a lead that it has given up back 10 s later.
+- **Tests.** `TestOneSmallDiskRefusesNoValueThatTheOthersHaveRoomFor`, `TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete`.
