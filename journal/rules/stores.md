@@ -87,3 +87,4 @@ Each rule is followed by the bugs that taught it.
   - [A prune kept a point that could not be restored, and deleted the sound ones](../testing/promises-together.md#findings)
   - [A planned move hung beside a standing backup with a selection](../bugs/move-beside-a-selective-backup.md)
   - [A standby that could not delete its holds stopped all pruning](../bugs/standby-stops-all-pruning.md)
+  - [A standby's hold stuck at its mirror](../bugs/standbys-hold-sticks-at-its-mirror.md)

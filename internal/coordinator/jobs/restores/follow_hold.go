@@ -1,10 +1,14 @@
 package restores
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
@@ -35,12 +39,17 @@ func (f *follower) needs(point string) {
 func (f *follower) keepHold(ctx context.Context, job *pb.JobRecord, attempt uint64) {
 	for _, url := range job.URLs() {
 		f.Go(job.Number, func() {
+			var bookmarks repository.Bookmarks
 			for hold := followHold(job, attempt); ; {
 				var point string
 				parallel.Locked(&f.mu, func() { point = f.needed })
 				if point != hold.Point {
-					_ = f.atEach(ctx, []string{url}, neededHoldTimeout, func(ctx context.Context, store objstore.RetryingStore) error { // a copy may not have the point yet
-						b, err := repository.Open(ctx, store, f.KeyFor(job.Request.Plaintext), point)
+					_ = f.atEach(ctx, []string{url}, neededHoldTimeout, func(ctx context.Context, store objstore.RetryingStore) error { // or else the next round does
+						key := f.KeyFor(job.Request.Plaintext)
+						b, err := repository.Open(ctx, store, key, point)
+						if errors.Is(err, repository.ErrNoPoint) { // as in a copy that lags, whose prunes must not wait for it to catch up
+							b, err = openBetween(ctx, bookmarks.On(store), key, hold.Point, point)
+						}
 						first := hold.Point == ""
 						if err == nil {
 							hold, err = hold.MoveTo(ctx, store, b)
@@ -57,6 +66,15 @@ func (f *follower) keepHold(ctx context.Context, job *pb.JobRecord, attempt uint
 			}
 		})
 	}
+}
+
+// openBetween opens the last point that lies between two others, of which the first may be "".
+func openBetween(ctx context.Context, store repository.Store, key *backup.Key, after, before string) (*backup.Backup, error) {
+	ids, err := repository.IDs(ctx, store)
+	if count, _ := slices.BinarySearch(ids, before); err == nil && count > 0 && ids[count-1] > after {
+		return repository.Open(ctx, store, key, ids[count-1])
+	}
+	return nil, cmp.Or(err, repository.ErrNoPoint)
 }
 
 // releaseFollowHold releases the holds of a standby that has stopped, up to an attempt. The catalog does not record that, so each new leader does it again.
