@@ -129,6 +129,9 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		var err error
 		_, was := rn.Snapshot(job)
 		switch {
+		case promote && was.State == pb.JobRecord_SUCCEEDED && jobs.Get(rn, (*health.View).FrozenSince) > was.EndedMs:
+			err = fmt.Errorf("job %s was promoted earlier, at point %s, and nothing was done now; the cluster has been frozen since, and may lack later writes, "+
+				"so follow the repository anew, or run `longshore unfreeze` to serve what it has", was.Id, was.Point)
 		case promote && !r.Now && was.State == pb.JobRecord_SUCCEEDED && !was.Following.Now && was.Following.Rehearsal == r.Rehearsal: // the catalog refuses other flags
 			err = rn.checkStillNewest(ctx, was)
 		case !promote || r.Rehearsal || catalog.Promoted(was):
