@@ -862,7 +862,9 @@ type PatchRefusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The address of the shard's leader, if that is known to be another node.
-	Leader        string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The node does not lead the shard, which says nothing of why its leader may refuse the batch.
+	NotLeader     bool `protobuf:"varint,3,opt,name=not_leader,json=notLeader,proto3" json:"not_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +911,13 @@ func (x *PatchRefusal) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *PatchRefusal) GetNotLeader() bool {
+	if x != nil {
+		return x.NotLeader
+	}
+	return false
 }
 
 type Progress_Table struct {
@@ -1134,10 +1143,12 @@ const file_internal_pb_patch_proto_rawDesc = "" +
 	"\x06failed\x18\x01 \x03(\v2,.longshore.internal.PatchWritten.FailedEntryR\x06failed\x1a[\n" +
 	"\vFailedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .longshore.internal.PatchRefusalR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\v2 .longshore.internal.PatchRefusalR\x05value:\x028\x01\"]\n" +
 	"\fPatchRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader2\xc4\x02\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1d\n" +
+	"\n" +
+	"not_leader\x18\x03 \x01(\bR\tnotLeader2\xc4\x02\n" +
 	"\aPatches\x12N\n" +
 	"\x05Stage\x12 .longshore.internal.StageRequest\x1a!.longshore.internal.StageResponse0\x01\x12K\n" +
 	"\x04Keep\x12\x1f.longshore.internal.KeepRequest\x1a .longshore.internal.KeepResponse(\x01\x12P\n" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -35,6 +36,8 @@ type pending struct {
 	shard.Batch
 	// leader is the address that its last refusal named, if any.
 	leader string
+	// number is the position in the file of the batch that it is part of.
+	number int
 }
 
 func (p pending) span() keys.Span { return keys.Around(p.Writes[0].Key, p.Writes[len(p.Writes)-1].Key) }
@@ -49,47 +52,95 @@ func (s *Server) Apply(stream applyStream) error {
 	if err != nil {
 		return err
 	}
+	key := application{first.Patch, first.Version, string(first.File.Sha256)}
+	written := s.resume(key)
+	if err = s.applyFile(stream, data, first.Version, written); err != nil {
+		s.suspend(key, written)
+	}
+	return err
+}
+
+// An application is the writing of one file at one version.
+type application struct {
+	patch, version uint64
+	sha256         string
+}
+
+// resume returns the batches that the last call for a file has written. A call is given up when shards refuse writes for a while,
+// and over slow links, no call might otherwise get to the file's end.
+func (s *Server) resume(key application) (written map[int]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	written = map[int]bool{}
+	maps.Copy(written, s.suspended[key])
+	delete(s.suspended, key)
+	return written
+}
+
+func (s *Server) suspend(key application, written map[int]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.suspended[key] = written
+}
+
+// applyFile writes the batches that are not yet written, and adds to those.
+func (s *Server) applyFile(stream applyStream, data []byte, version uint64, written map[int]bool) error {
 	var window []pending
-	size := 0
+	size, number := 0, 0
+	flush := func() error {
+		for _, p := range window {
+			written[p.number] = true
+		}
+		// A later call may want the tables that this one leaves out.
+		left, err := s.applyWindow(stream, window, func(p pending) { delete(written, p.number) })
+		for _, p := range left {
+			delete(written, p.number)
+		}
+		window, size = nil, 0
+		return err
+	}
 	for batch, err := range batches(data) {
 		if err == nil && len(window) > 0 && (size+batch.Size() > windowBytes || len(window) == windowBatches) {
-			err, window, size = s.applyWindow(stream, window), nil, 0
+			err = flush()
 		}
 		if err != nil {
 			return err
 		}
-		batch.Version, batch.Patch = first.Version, true
-		window, size = append(window, pending{Batch: batch}), size+batch.Size()
+		if number++; !written[number] {
+			batch.Version, batch.Patch = version, true
+			window, size = append(window, pending{Batch: batch, number: number}), size+batch.Size()
+		}
 	}
-	return s.applyWindow(stream, window)
+	return flush()
 }
 
-// applyWindow returns once all of some batches have been read back, or their tables have gone.
-func (s *Server) applyWindow(stream applyStream, left []pending) error {
+// applyWindow returns once all of some batches have been read back, or given to leftOut since their tables get no writes.
+// If it fails, it returns what may be left.
+func (s *Server) applyWindow(stream applyStream, left []pending, leftOut func(pending)) ([]pending, error) {
 	ctx, trouble := stream.Context(), ""
 	for tries := 0; len(left) > 0; {
 		if tries > 0 && !parallel.Sleep(ctx, retryBackoff.After(tries-1)) {
-			return ctx.Err()
+			return left, ctx.Err()
 		}
-		count, size := s.stride.take(left)
+		sent, rest, size := s.stride.take(left)
 		began := time.Now()
-		failed, why, err := s.try(stream, slices.Clone(left[:count]), trouble, tries)
-		s.stride.learn(size, time.Since(began))
+		failed, why, err := s.try(stream, sent, trouble, tries, leftOut)
+		s.stride.learn(size, time.Since(began), len(failed) > 0 || err != nil)
 		if err != nil {
-			return err
+			return append(rest, sent...), err
 		}
-		left = append(left[count:], failed...)
+		left = append(rest, failed...)
 		if len(failed) == 0 {
 			tries, trouble = 0, ""
 		} else {
-			tries, trouble = tries+1, why
+			tries, trouble = tries+1, cmp.Or(why, trouble, "its leader has not been found")
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // try asks where some batches go, and sends them there. It returns those that have failed, and why one has.
-func (s *Server) try(stream applyStream, sent []pending, trouble string, tries int) (failed []pending, why string, _ error) {
+func (s *Server) try(stream applyStream, sent []pending, trouble string, tries int, leftOut func(pending)) (failed []pending, why string, _ error) {
 	slices.SortFunc(sent, func(a, b pending) int { return bytes.Compare(a.Writes[0].Key, b.Writes[0].Key) })
 	question := &pb.ApplyResponse{Trouble: trouble}
 	for _, p := range sent {
@@ -103,13 +154,15 @@ func (s *Server) try(stream applyStream, sent []pending, trouble string, tries i
 	if err != nil {
 		return nil, "", err
 	}
-	byAddress, failed := address(sent, answer, tries)
-	why = "some of its keys have no shard"
+	byAddress, failed := address(sent, answer, tries, leftOut)
+	if len(failed) > 0 {
+		why = "some of its keys have no shard"
+	}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for to, batches := range byAddress {
 		calls.Go(func() {
-			refused, reason := s.write(stream.Context(), to, batches)
+			refused, reason := s.writeTo(stream.Context(), to, batches)
 			mu.Lock()
 			defer mu.Unlock()
 			failed, why = append(failed, refused...), cmp.Or(reason, why)
@@ -119,8 +172,8 @@ func (s *Server) try(stream applyStream, sent []pending, trouble string, tries i
 	return failed, why, nil
 }
 
-// address divides batches at the edges of their shards, and chooses a node for each part. It leaves out the tables that have gone.
-func address(batches []pending, answer *pb.ApplyRequest, tries int) (byAddress map[string][]pending, unrouted []pending) {
+// address divides batches at the edges of their shards, and chooses a node for each part. It leaves out the tables that get no writes.
+func address(batches []pending, answer *pb.ApplyRequest, tries int, leftOut func(pending)) (byAddress map[string][]pending, unrouted []pending) {
 	byAddress = map[string][]pending{}
 	routes := answer.Routes
 	for _, rest := range batches {
@@ -134,6 +187,7 @@ func address(batches []pending, answer *pb.ApplyRequest, tries int) (byAddress m
 			route, part := routes[i], rest
 			n := sort.Search(len(rest.Writes), func(j int) bool { return bytes.Compare(rest.Writes[j].Key, route.End) >= 0 })
 			if part.Writes, rest.Writes = rest.Writes[:n], rest.Writes[n:]; len(route.Members) == 0 {
+				leftOut(part)
 				continue
 			}
 			to := part.leader
@@ -146,7 +200,7 @@ func address(batches []pending, answer *pb.ApplyRequest, tries int) (byAddress m
 	return byAddress, unrouted
 }
 
-// write sends batches to one node, and returns those that have failed and why one has.
+// write sends batches to one node, and returns those that have failed and why one has, unless that is only that the node does not lead.
 func (s *Server) write(ctx context.Context, address string, sent []pending) (failed []pending, why string) {
 	ctx, cancel := s.config.Pool.Watch(ctx, address)
 	defer cancel()
@@ -157,9 +211,11 @@ func (s *Server) write(ctx context.Context, address string, sent []pending) (fai
 	response, err := pb.NewPatchesClient(s.config.Pool.Conn(address)).Write(ctx, request)
 	for i, p := range sent {
 		if refusal := response.GetFailed()[uint32(i)]; refusal != nil {
-			failed, why = append(failed, pending{p.Batch, refusal.Leader}), refusal.Reason
+			if failed = append(failed, pending{p.Batch, refusal.Leader, p.number}); !refusal.NotLeader {
+				why = refusal.Reason
+			}
 		} else if err != nil {
-			failed, why = append(failed, pending{Batch: p.Batch}), address+": "+status.Convert(err).Message()
+			failed, why = append(failed, pending{Batch: p.Batch, number: p.number}), address+": "+status.Convert(err).Message()
 		}
 	}
 	return failed, why
@@ -179,7 +235,10 @@ func (s *Server) Write(ctx context.Context, r *pb.PatchWrites) (*pb.PatchWritten
 			if err != nil {
 				mu.Lock()
 				defer mu.Unlock()
-				response.Failed[uint32(i)] = &pb.PatchRefusal{Reason: pb.Sendable(status.Convert(err).Message()), Leader: api.FailureOf(err).GetLeader()}
+				failure := api.FailureOf(err)
+				response.Failed[uint32(i)] = &pb.PatchRefusal{
+					Reason: pb.Sendable(status.Convert(err).Message()), Leader: failure.GetLeader(), NotLeader: failure.GetReason() == api.Reason_REASON_NOT_LEADER,
+				}
 			}
 		})
 	}

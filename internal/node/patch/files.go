@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -124,6 +125,7 @@ func (s *Server) Follow(revision uint64, open []uint64) {
 		s.sweep.Send()
 	}
 	s.revision, s.open = revision, open
+	maps.DeleteFunc(s.suspended, func(key application, _ map[int]bool) bool { return !slices.Contains(open, key.patch) })
 }
 
 // Run deletes the files that are no longer needed, until ctx ends.

@@ -38,13 +38,21 @@ type Server struct {
 	pb.UnimplementedPatchesServer
 	config Config
 	sweep  parallel.Signal
-	stride stride
+	// writeTo is [Server.write], except in tests.
+	writeTo func(ctx context.Context, address string, sent []pending) (failed []pending, why string)
+	stride  stride
 
 	mu       sync.Mutex
 	revision uint64   // of the latest orders
 	open     []uint64 // the patches that those list
 	awaited  uint64   // the latest patch that has had a file
+	// suspended has the batches that are written, of the files whose last call has failed.
+	suspended map[application]map[int]bool
 }
 
 // New returns a server, which deletes no file until Run is called.
-func New(config Config) *Server { return &Server{config: config, sweep: parallel.NewSignal()} }
+func New(config Config) *Server {
+	s := &Server{config: config, sweep: parallel.NewSignal(), suspended: map[application]map[int]bool{}}
+	s.writeTo = s.write
+	return s
+}

@@ -151,7 +151,11 @@ func (w *rewinder) reserveAll(ctx context.Context) error {
 	if w.room.reserved {
 		return nil
 	}
-	groups := w.differing()
+	groups, weight := w.differing(), int64(0)
+	for _, g := range groups {
+		weight += restore.Weight(g.cost.Writes, g.cost.Bytes)
+	}
+	parallel.Locked(&w.mu, func() { w.room.found = max(w.room.found, weight) }) // an earlier attempt may have found some
 	if err := w.checkMemory(groups, true); err != nil {
 		return err
 	}
