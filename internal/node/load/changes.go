@@ -79,9 +79,14 @@ func (l *Loader) applyChanges(ctx context.Context, lease *engine.Lease, d *downl
 	if d.lists+len(d.slices) == 0 {
 		return outside, nil
 	}
-	unread := &sliceReader{download: d, span: lease.Span(), left: d.sliceFiles()}
+	planned := d.size / 100 // which placement leaves spare
+	for _, e := range d.entries[len(d.dataFiles()):] {
+		planned += e.Size
+	}
+	unread := new(sliceReader)
 	err := l.reading.do(ctx, func() error {
-		return lease.Overlay(func(add func(*backup.Record) error) (err error) {
+		return lease.Overlay(planned, func(add func(*backup.Record) error) (err error) {
+			unread = &sliceReader{download: d, span: lease.Span(), left: d.sliceFiles()}
 			overlay := &backup.Overlay{More: unread.next, Emit: add}
 			for i := 0; i < len(d.dataFiles()) && err == nil; i++ {
 				if err = ctx.Err(); err == nil {

@@ -44,7 +44,7 @@ func (l *Lease) copyOrAttach(pack *Pack, files []File, choices ...sstable.Writer
 		} else if err != nil {
 			return err
 		}
-		c := &conversion{staging: staging{engine: e}}
+		c := &conversion{staging: staging{engine: e}, most: size}
 		c.unwritten.Store(size)
 		err := l.attachCopy(pack, files, &c.staging, rollingWriter{options: options, create: c.create})
 		e.promised.Add(-c.unwritten.Load())
@@ -72,7 +72,8 @@ func (e *Engine) copyFiles(pack *Pack, files []pebble.ExternalFile, tables *roll
 // conversion stages tables within the room that was set aside for them.
 type conversion struct {
 	staging   staging
-	grows     bool         // an overlay may set more aside, up to space.Writes
+	most      int64        // bytes that it may write. It sets more room aside as it needs that, up to space.Writes.
+	written   atomic.Int64 // with those that were refused
 	unwritten atomic.Int64 // its part of Engine.promised
 	outgrown  atomic.Bool
 }
@@ -92,9 +93,13 @@ type convertedTable struct {
 
 func (t convertedTable) Write(p []byte) error {
 	size := int64(len(p))
+	if t.of.written.Add(size) > t.of.most {
+		t.of.outgrown.Store(true)
+		return errOutgrown
+	}
 	if size > t.of.unwritten.Load() {
 		more := max(size, copyStep)
-		if !t.of.grows || t.of.staging.engine.promise(more, space.Writes) != nil {
+		if t.of.staging.engine.promise(more, space.Writes) != nil {
 			t.of.outgrown.Store(true)
 			return errOutgrown
 		}

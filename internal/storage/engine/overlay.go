@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,17 +21,29 @@ import (
 // files below as they are. records passes them to add, with cluster keys, in ascending order.
 //
 // No digest in a backup covers the new tables, so they are read back before Pebble gets them.
-func (l *Lease) Overlay(records func(add func(*backup.Record) error) error) error {
+//
+// Every replica pays for their compression, so they get the fastest if they then take no more than planned bytes.
+// Otherwise records is called again, and they get the backup's.
+func (l *Lease) Overlay(planned int64, records func(add func(*backup.Record) error) error) error {
+	fastest := l.engine.fastOptions
+	fastest.Compression = sstable.FastestCompression
+	if err := l.overlay(fastest, planned+convertSlack, records); !errors.Is(err, errOutgrown) {
+		return err
+	}
+	return l.overlay(l.engine.tableOptions, math.MaxInt64, records)
+}
+
+// overlay fails with errOutgrown, and changes nothing, if the tables would take over most bytes.
+func (l *Lease) overlay(options sstable.WriterOptions, most int64, records func(add func(*backup.Record) error) error) error {
 	e, span := l.engine, l.Span()
 	if err := e.enter(); err != nil {
 		return err
 	}
 	defer e.leave()
-	c := &conversion{staging: staging{engine: e}, grows: true}
+	c := &conversion{staging: staging{engine: e}, most: most}
 	defer c.staging.discard()
 	defer func() { e.promised.Add(-c.unwritten.Load()) }()
-	tables := rollingWriter{options: e.fastOptions, create: c.create}
-	tables.options.Compression = sstable.FastestCompression // every replica pays for it
+	tables := rollingWriter{options: options, create: c.create}
 	var written, found recordSums
 	err := records(func(r *backup.Record) error {
 		if !span.Contains(r.Key) {
@@ -39,7 +52,9 @@ func (l *Lease) Overlay(records func(add func(*backup.Record) error) error) erro
 		written.add(r)
 		return tables.addRecord(r.Key, r.Value, r.Deleted)
 	})
-	if err = errors.Join(err, tables.finish()); c.outgrown.Load() {
+	if err = errors.Join(err, tables.finish()); c.written.Load() > most {
+		return errOutgrown
+	} else if c.outgrown.Load() {
 		return fmt.Errorf("%w: a shard's changes do not fit", ErrDiskFull)
 	}
 	for _, path := range c.staging.paths {
