@@ -141,9 +141,9 @@ check_concurrent() {
 check_servers() { GOFLAGS="$(go env GOFLAGS) $race_flags" go_test -timeout 30m ./test/e2e -run "$faults_e2e" -parallel $(((cores + 7) / 8)); }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
-# It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.
+# It also runs the tests that measure memory, and four of the engine, which cannot run under the race detector.
 check_large() {
   go_test ./internal/lab/chaos -run '^TestLarge$' -large
-  go_test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing'
+  go_test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing|IsMeasuredInPieces|HoldsFewCopies'
   go_test ./test/e2e -parallel 1 -run "$measuring_e2e"
 }

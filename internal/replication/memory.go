@@ -23,10 +23,14 @@ const (
 
 	// logReaders is how many replicas may hold entries that they read from disk to send. Each holds
 	// at most one window for each follower: see MaxInflightBytes in raftConfig.
-	logReaders = 8
+	logReaders, memoryPerReader = 8, 256 << 20
 
-	// memoryPerSend is the memory for each snapshot that is being sent. Measuring or encoding one holds about four copies of its largest value.
-	memoryPerSend = 160 << 20
+	// An entry of over largeEntry bytes is a write, which is in memory twice while it is applied. At most largeAppliers replicas do that at once.
+	largeEntry                      = 4 << 20
+	largeAppliers, memoryPerApplier = 16, 512 << 20
+
+	// memoryPerSend is the memory for each snapshot that is being sent. Encoding one holds about six copies of its largest value.
+	memoryPerSend = 256 << 20
 
 	// A batch of up to reusedBatch bytes is used again. A few bulk writes fit.
 	reusedBatch = 4 << 20
@@ -46,13 +50,16 @@ func (c *Config) scaled(limit int64) int64 {
 	return max(limit/(ampleMemory>>20)*(c.memory>>20), 2*MaxCommand)
 }
 
-// sendSlots returns how many snapshots the host may send at once. With two, a slow receiver leaves one for the others.
-func (c *Config) sendSlots() int64 {
+// places returns how many tasks may run at once, if each needs so much of the host's memory.
+func (c *Config) places(least, most, memoryForEach int64) int64 {
 	if c.memory == 0 {
-		return snapshotSlots
+		return most
 	}
-	return min(max(c.memory/memoryPerSend, 2), snapshotSlots)
+	return min(max(c.memory/memoryForEach, least), most)
 }
+
+// sendSlots returns how many snapshots the host may send at once. With two, a slow receiver leaves one for the others.
+func (c *Config) sendSlots() int64 { return c.places(2, snapshotSlots, memoryPerSend) }
 
 // A budget is a number of bytes shared by all of a host's replicas.
 type budget struct {
@@ -70,25 +77,33 @@ func (b *budget) take(n int64) bool {
 
 func (b *budget) give(n int64) { b.used.Add(-n) }
 
-// A readPermit is one replica's claim on a place among the host's logReaders. The replica must
-// release it before it calls its machine, which may wait for another replica.
-type readPermit struct {
+// A permit is one replica's claim on a place among the host's logReaders, or its largeAppliers. The replica must release
+// the first before it waits for the second, and both before anything that may wait for another replica, as its machine does for a merge.
+type permit struct {
 	places chan struct{}
 	held   bool
 }
 
 // acquire waits for a place, unless the permit already holds one.
-func (p *readPermit) acquire() {
+func (p *permit) acquire() {
 	if !p.held {
 		p.places <- struct{}{}
 		p.held = true
 	}
 }
 
-func (p *readPermit) release() {
+func (p *permit) release() {
 	if p.held {
 		<-p.places
 		p.held = false
+	}
+}
+
+// awaitTurnFor takes a place among the largeAppliers if a stored entry needs one.
+func (r *replica) awaitTurnFor(index uint64) {
+	if index > r.log.record.BaseIndex && index <= r.log.last().index && r.log.slot(index).size > largeEntry {
+		r.log.reading.release()
+		r.applying.acquire()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -138,7 +139,7 @@ func TestTwoStuckGroupsLeaveRoomForOthersProposals(t *testing.T) {
 
 func TestASmallHostSendsFewerSnapshotsAtOnce(t *testing.T) {
 	_, a, _, _ := asleepThree(t)
-	for memory, want := range map[int64]int{256 << 20: 2, 512 << 20: 3, 4 << 30: snapshotSlots} {
+	for memory, want := range map[int64]int{256 << 20: 2, 512 << 20: 2, 768 << 20: 3, 4 << 30: snapshotSlots} {
 		host, err := newHost(Config{memory: memory}, a.host.env, a.host.disk)
 		if err != nil {
 			t.Fatal(err)
@@ -173,4 +174,23 @@ func TestNoReceiverTakesEverySendSlot(t *testing.T) {
 		take("c", true)()
 		take("b", true)
 	})
+}
+
+func TestOnlyLargeEntriesWaitForAPlaceToBeApplied(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	c, a, _, _ := asleepThree(t)
+	for range cap(a.host.appliers) {
+		a.host.appliers <- struct{}{}
+	}
+	c.put(1, "small")
+	outcome := proposeAside(a, putCommand(2, strings.Repeat("x", largeEntry)))
+	select {
+	case err := <-outcome:
+		t.Fatalf("it was applied without a place: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	<-a.host.appliers
+	if err := <-outcome; err != nil {
+		t.Error(err)
+	}
 }

@@ -45,6 +45,10 @@ func (r *replica) flush() bool {
 	if r.node == nil || !r.node.HasReady() {
 		return false
 	}
+	defer r.applying.release()
+	if next := r.log.applied + 1; next <= r.node.BasicStatus().GetCommit() {
+		r.awaitTurnFor(next) // before Ready reads it
+	}
 	ready := r.node.Ready()
 	r.trackProposals(ready.Entries)
 	for _, entry := range ready.Entries {
@@ -66,6 +70,7 @@ func (r *replica) flush() bool {
 	switch {
 	case !raft.IsEmptySnap(ready.Snapshot):
 		r.log.reading.release()
+		r.applying.release()
 		r.install(ready.Snapshot.Metadata, hard)
 	case ready.MustSync:
 		r.write(pebble.Sync, func(b *pebble.Batch) {

@@ -79,7 +79,10 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 		options.L0CompactionThreshold = lateCompactionThreshold
 	}
 	options.MaxOpenFiles, _, _ = openFiles()
-	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(limits.Cores()/2, 1) }
+	const memoryPerCompaction = 512 << 20 // each holds about six copies of its largest value
+	options.CompactionConcurrencyRange = func() (int, int) {
+		return 1, max(min(limits.Cores()/2, int(limits.Memory()/memoryPerCompaction)), 1)
+	}
 	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it
 	// Compactions and snapshots write what a backup does, so that rewriting restored data does not
 	// make it larger. Flushes are soon rewritten, and keep the faster default compression.

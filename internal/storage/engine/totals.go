@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
@@ -91,8 +89,7 @@ func (v *View) measure(ctx context.Context, span keys.Span, onlyStart bool) (Mea
 	var middle middleFinder
 	var exact Size    // of the first pairs, which are all encoded
 	var sampled int64 // of the rest
-	var counter byteCounter
-	sample := sstable.NewWriter(&counter, v.engine.tableOptions)
+	sample := newSampler(v.engine.tableOptions)
 	err := v.Each(ctx, span, func(key, value []byte) error {
 		_, userKey := keys.Decode(key)
 		before, length := size.Logical, int64(len(userKey)+len(value))
@@ -107,17 +104,17 @@ func (v *View) measure(ctx context.Context, span keys.Span, onlyStart bool) (Mea
 			}
 			sampled += length
 		}
-		err := sample.Set(key, value)
-		// The writer has yet to compress this pair, and feeds counter from another goroutine.
-		if encoded := int64(sample.Raw().EstimatedSize()) - length; sampled == 0 && encoded >= exactLength {
+		err := sample.set(key, value)
+		if encoded := sample.sizeBefore(length); sampled == 0 && encoded >= exactLength {
 			exact, sampled = Size{encoded, before}, length
 		}
 		return err
 	})
-	if err = errors.Join(err, sample.Close()); err != nil || size.Logical == 0 {
+	stored, closing := sample.close()
+	if err = errors.Join(err, closing); err != nil || size.Logical == 0 {
 		return Measurement{}, err
 	}
-	if size.Stored = int64(counter); sampled > 0 {
+	if size.Stored = stored; sampled > 0 {
 		size.Stored = exact.Stored + int64(float64(max(size.Stored-exact.Stored, 0))*float64(size.Logical-exact.Logical)/float64(sampled))
 	}
 	size.Middle = middle.nearest(size.Logical / 2)
