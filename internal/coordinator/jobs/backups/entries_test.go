@@ -37,6 +37,10 @@ func (s inventedStore) List(_ context.Context, _ string, each func(objstore.Entr
 	return nil
 }
 
+func (s inventedStore) ListDivided(ctx context.Context, folder string, _ []string, each func(objstore.Entry)) error {
+	return s.List(ctx, folder, each)
+}
+
 func liveHeap() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
