@@ -138,8 +138,8 @@ func (l *link) leaveDirect(via string, member Member) {
 	l.closeLocked(slices.DeleteFunc(l.openLocked(), func(c *trackedConn) bool { return c.via != "" })...)
 }
 
-// carry echoes size bytes over a connection of its own, and returns how many came back before it failed. That is -1 if the member
-// answered nothing. The echoes grow slowly, so that the time of one bounds the next, however slow the link.
+// carry echoes size bytes over a connection of its own, and returns how many came back before it failed. The echoes grow slowly. It
+// returns -1 if the member answers nothing, or one echo slowly: a full link silences connections too, and the test would add to that.
 func (l *link) carry(via string, size int64) (passed int64, member Member) {
 	p := l.pool
 	ctx, cancel := context.WithTimeout(p.ctx, checkTimeouts.First)
@@ -167,22 +167,16 @@ func (l *link) carry(via string, size int64) (passed int64, member Member) {
 	})
 	defer channel.Close()
 
-	var took time.Duration
-	echo := func(bytes int64) bool {
+	for next := int64(0); passed < size; next = min(max(passed/4, longRequest), bounds.MaxEcho) {
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(p.ctx, silence+4*took)
-		defer cancel()
-		_, err := rpcpb.NewPathsClient(channel).Echo(ctx, &rpcpb.Padding{Padding: make([]byte, bytes)})
-		took = time.Since(began)
-		return err == nil
-	}
-	if !echo(0) {
-		return -1, member
-	}
-	for passed < size {
-		next := min(max(passed/4, longRequest), bounds.MaxEcho)
-		if !echo(next) {
+		ctx, cancel := context.WithTimeout(p.ctx, silence)
+		_, err := rpcpb.NewPathsClient(channel).Echo(ctx, &rpcpb.Padding{Padding: make([]byte, next)})
+		cancel()
+		if err != nil && next > 0 {
 			break
+		}
+		if err != nil || time.Since(began) > watchTick {
+			return -1, member
 		}
 		passed += next
 	}
