@@ -27,8 +27,9 @@ type Guard struct {
 	out     io.Writer
 	pending []byte
 	opened  bool
-	lines   int64
-	first   uint32 // the checksum of the first line, which gives the id
+	ended   tally  // the lines that have ended
+	crc     uint32 // of the line that has not
+	id      uint16 // from the first line's CRC
 	most    int    // bytes in one write
 }
 
@@ -67,16 +68,20 @@ func (g *Guard) Write(p []byte) (int, error) {
 
 // add takes more of the lines, and marks the first once a second has begun.
 func (g *Guard) add(p []byte) {
-	if g.lines == 0 {
-		line, _, _ := bytes.Cut(p, []byte("\n"))
-		g.first = crc32.Update(g.first, crc32.IEEETable, line)
+	for part := range bytes.Lines(p) {
+		text, ends := bytes.CutSuffix(part, []byte("\n"))
+		if g.crc = crc32.Update(g.crc, castagnoli, text); g.ended.lines == 0 {
+			g.id = uint16(g.crc)
+		}
+		if ends {
+			g.ended, g.crc = g.ended.plus(tally{1, g.crc}), 0
+		}
 	}
-	g.lines += int64(bytes.Count(p, []byte("\n")))
 	if g.pending = append(g.pending, p...); g.opened {
 		return
 	}
 	if end := bytes.IndexByte(g.pending, '\n') + 1; end >= held && end < len(g.pending) {
-		g.pending, g.opened = slices.Insert(g.pending, end-held, numbered(openingMark, 0, uint16(g.first))...), true
+		g.pending, g.opened = slices.Insert(g.pending, end-held, opening(g.id)...), true
 	}
 }
 
@@ -98,7 +103,7 @@ func (g *Guard) Finish(cause error) error {
 		return cause
 	}
 	if g.opened {
-		g.pending = slices.Insert(g.pending, len(g.pending)-held, numbered(closingMark, g.lines, uint16(g.first))...)
+		g.pending = slices.Insert(g.pending, len(g.pending)-held, closing(g.id, g.ended)...)
 	}
 	_, err := g.out.Write(g.pending)
 	return err
