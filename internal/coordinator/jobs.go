@@ -32,6 +32,11 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 			status.Warnings = append(status.Warnings, held)
 		}
 	}
+	if job.Backup == nil {
+		for _, url := range job.Rot.GetUrls() {
+			status.Warnings = append(status.Warnings, "it has found damaged files in the copy at "+url)
+		}
+	}
 	if status.Ended() { // until then, Warnings has only what is so now
 		for _, warning := range slices.Concat(job.Warnings, job.Unreadable) {
 			status.Warnings = append(status.Warnings, "when the job began: "+warning)

@@ -138,7 +138,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -460,6 +460,59 @@ func (x *Rot) GetRevision() uint64 {
 	return 0
 }
 
+// NoteRot adds URLs to a restore's `rot`.
+type NoteRot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Urls          []string               `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteRot) Reset() {
+	*x = NoteRot{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteRot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteRot) ProtoMessage() {}
+
+func (x *NoteRot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteRot.ProtoReflect.Descriptor instead.
+func (*NoteRot) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NoteRot) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *NoteRot) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 // NoteDamage sets the `damage` of some backups.
 type NoteDamage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +524,7 @@ type NoteDamage struct {
 
 func (x *NoteDamage) Reset() {
 	*x = NoteDamage{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +536,7 @@ func (x *NoteDamage) String() string {
 func (*NoteDamage) ProtoMessage() {}
 
 func (x *NoteDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +549,7 @@ func (x *NoteDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDamage.ProtoReflect.Descriptor instead.
 func (*NoteDamage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NoteDamage) GetJobs() []uint64 {
@@ -546,7 +599,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +611,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +624,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Standing) GetPoints() int64 {
@@ -692,7 +745,7 @@ type NotePrune struct {
 
 func (x *NotePrune) Reset() {
 	*x = NotePrune{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +757,7 @@ func (x *NotePrune) String() string {
 func (*NotePrune) ProtoMessage() {}
 
 func (x *NotePrune) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +770,7 @@ func (x *NotePrune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotePrune.ProtoReflect.Descriptor instead.
 func (*NotePrune) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NotePrune) GetJob() uint64 {
@@ -753,7 +806,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +818,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +831,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Aside) GetCut() uint64 {
@@ -814,7 +867,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +879,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +892,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Audit) GetKey() []byte {
@@ -870,7 +923,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +935,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +948,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryPosition) GetTerm() string {
@@ -931,7 +984,7 @@ type NoteLocks struct {
 
 func (x *NoteLocks) Reset() {
 	*x = NoteLocks{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +996,7 @@ func (x *NoteLocks) String() string {
 func (*NoteLocks) ProtoMessage() {}
 
 func (x *NoteLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1009,7 @@ func (x *NoteLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteLocks.ProtoReflect.Descriptor instead.
 func (*NoteLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NoteLocks) GetLocks() []*CoordinatorLock {
@@ -998,7 +1051,7 @@ type AddedPoint struct {
 
 func (x *AddedPoint) Reset() {
 	*x = AddedPoint{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1063,7 @@ func (x *AddedPoint) String() string {
 func (*AddedPoint) ProtoMessage() {}
 
 func (x *AddedPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1076,7 @@ func (x *AddedPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
 func (*AddedPoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddedPoint) GetId() string {
@@ -1143,7 +1196,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1208,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1221,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -1377,7 +1430,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1442,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1455,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -1458,7 +1511,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1523,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1536,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -1509,7 +1562,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1574,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1587,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -1568,7 +1621,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1633,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1646,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -1674,7 +1727,7 @@ type Tracking struct {
 
 func (x *Tracking) Reset() {
 	*x = Tracking{}
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1739,7 @@ func (x *Tracking) String() string {
 func (*Tracking) ProtoMessage() {}
 
 func (x *Tracking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[15]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1752,7 @@ func (x *Tracking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tracking.ProtoReflect.Descriptor instead.
 func (*Tracking) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tracking) GetParent() uint64 {
@@ -1735,7 +1788,7 @@ type UnwrittenRequest struct {
 
 func (x *UnwrittenRequest) Reset() {
 	*x = UnwrittenRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1800,7 @@ func (x *UnwrittenRequest) String() string {
 func (*UnwrittenRequest) ProtoMessage() {}
 
 func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[16]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1813,7 @@ func (x *UnwrittenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrittenRequest.ProtoReflect.Descriptor instead.
 func (*UnwrittenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnwrittenRequest) GetJob() uint64 {
@@ -1796,7 +1849,7 @@ type WritePosition struct {
 
 func (x *WritePosition) Reset() {
 	*x = WritePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1861,7 @@ func (x *WritePosition) String() string {
 func (*WritePosition) ProtoMessage() {}
 
 func (x *WritePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[17]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1874,7 @@ func (x *WritePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
 func (*WritePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WritePosition) GetLog() uint64 {
@@ -1849,7 +1902,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1914,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[18]
+	mi := &file_internal_pb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1927,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodePosition) GetPosition() *WritePosition {
@@ -1904,7 +1957,7 @@ type WrittenSpans struct {
 
 func (x *WrittenSpans) Reset() {
 	*x = WrittenSpans{}
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1969,7 @@ func (x *WrittenSpans) String() string {
 func (*WrittenSpans) ProtoMessage() {}
 
 func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[19]
+	mi := &file_internal_pb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1982,7 @@ func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
 func (*WrittenSpans) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WrittenSpans) GetComplete() bool {
@@ -1978,7 +2031,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2043,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[20]
+	mi := &file_internal_pb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2056,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -2072,7 +2125,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2137,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[21]
+	mi := &file_internal_pb_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2150,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -2129,7 +2182,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2194,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[22]
+	mi := &file_internal_pb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2207,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -2209,7 +2262,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2274,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[23]
+	mi := &file_internal_pb_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2287,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -2335,7 +2388,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2400,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[24]
+	mi := &file_internal_pb_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2413,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -2452,7 +2505,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2517,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[25]
+	mi := &file_internal_pb_backup_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2530,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -2534,7 +2587,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2599,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[26]
+	mi := &file_internal_pb_backup_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2612,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -2617,7 +2670,7 @@ type StepBackup_Taken struct {
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2682,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[27]
+	mi := &file_internal_pb_backup_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2695,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -2795,7 +2848,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2860,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[28]
+	mi := &file_internal_pb_backup_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2873,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -2928,7 +2981,7 @@ type StepBackup_LeftOut struct {
 
 func (x *StepBackup_LeftOut) Reset() {
 	*x = StepBackup_LeftOut{}
-	mi := &file_internal_pb_backup_proto_msgTypes[29]
+	mi := &file_internal_pb_backup_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2993,7 @@ func (x *StepBackup_LeftOut) String() string {
 func (*StepBackup_LeftOut) ProtoMessage() {}
 
 func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[29]
+	mi := &file_internal_pb_backup_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3006,7 @@ func (x *StepBackup_LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_LeftOut.ProtoReflect.Descriptor instead.
 func (*StepBackup_LeftOut) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10, 2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *StepBackup_LeftOut) GetTables() int64 {
@@ -2999,7 +3052,7 @@ type CopyOrder_Batch struct {
 
 func (x *CopyOrder_Batch) Reset() {
 	*x = CopyOrder_Batch{}
-	mi := &file_internal_pb_backup_proto_msgTypes[35]
+	mi := &file_internal_pb_backup_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3064,7 @@ func (x *CopyOrder_Batch) String() string {
 func (*CopyOrder_Batch) ProtoMessage() {}
 
 func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[35]
+	mi := &file_internal_pb_backup_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3077,7 @@ func (x *CopyOrder_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder_Batch.ProtoReflect.Descriptor instead.
 func (*CopyOrder_Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *CopyOrder_Batch) GetParent() uint64 {
@@ -3091,7 +3144,10 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x03Rot\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\tR\x05point\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"8\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"/\n" +
+	"\aNoteRot\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\"8\n" +
 	"\n" +
 	"NoteDamage\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\x12\x16\n" +
@@ -3353,114 +3409,115 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),    // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),       // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),       // 2: longshore.internal.BackupRecord
 	(*Rot)(nil),                // 3: longshore.internal.Rot
-	(*NoteDamage)(nil),         // 4: longshore.internal.NoteDamage
-	(*Standing)(nil),           // 5: longshore.internal.Standing
-	(*NotePrune)(nil),          // 6: longshore.internal.NotePrune
-	(*Aside)(nil),              // 7: longshore.internal.Aside
-	(*Audit)(nil),              // 8: longshore.internal.Audit
-	(*HistoryPosition)(nil),    // 9: longshore.internal.HistoryPosition
-	(*NoteLocks)(nil),          // 10: longshore.internal.NoteLocks
-	(*AddedPoint)(nil),         // 11: longshore.internal.AddedPoint
-	(*StepBackup)(nil),         // 12: longshore.internal.StepBackup
-	(*Piece)(nil),              // 13: longshore.internal.Piece
-	(*PieceTable)(nil),         // 14: longshore.internal.PieceTable
-	(*CutName)(nil),            // 15: longshore.internal.CutName
-	(*CutRequest)(nil),         // 16: longshore.internal.CutRequest
-	(*Tracking)(nil),           // 17: longshore.internal.Tracking
-	(*UnwrittenRequest)(nil),   // 18: longshore.internal.UnwrittenRequest
-	(*WritePosition)(nil),      // 19: longshore.internal.WritePosition
-	(*NodePosition)(nil),       // 20: longshore.internal.NodePosition
-	(*WrittenSpans)(nil),       // 21: longshore.internal.WrittenSpans
-	(*CutResponse)(nil),        // 22: longshore.internal.CutResponse
-	(*HeldPiece)(nil),          // 23: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),        // 24: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),          // 25: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),       // 26: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),        // 27: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),         // 28: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),   // 29: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil),  // 30: longshore.internal.StepBackup.Commit
-	(*StepBackup_LeftOut)(nil), // 31: longshore.internal.StepBackup.LeftOut
-	nil,                        // 32: longshore.internal.StepBackup.Taken.PositionsEntry
-	nil,                        // 33: longshore.internal.CutRequest.MarkedEntry
-	nil,                        // 34: longshore.internal.CutResponse.IndexesEntry
-	nil,                        // 35: longshore.internal.CutResponse.MarkedEntry
-	nil,                        // 36: longshore.internal.CutResponse.BasesEntry
-	(*CopyOrder_Batch)(nil),    // 37: longshore.internal.CopyOrder.Batch
-	nil,                        // 38: longshore.internal.CopyOrder.Batch.BasesEntry
-	(*api.BackupRequest)(nil),  // 39: longshore.v1.BackupRequest
-	(*api.Prune)(nil),          // 40: longshore.v1.Prune
-	(*CoordinatorLock)(nil),    // 41: longshore.internal.CoordinatorLock
-	(*api.MissingTables)(nil),  // 42: longshore.v1.MissingTables
-	(*api.Traffic)(nil),        // 43: longshore.v1.Traffic
-	(*Totals)(nil),             // 44: longshore.internal.Totals
-	(*Slice)(nil),              // 45: longshore.internal.Slice
-	(*File)(nil),               // 46: longshore.internal.File
+	(*NoteRot)(nil),            // 4: longshore.internal.NoteRot
+	(*NoteDamage)(nil),         // 5: longshore.internal.NoteDamage
+	(*Standing)(nil),           // 6: longshore.internal.Standing
+	(*NotePrune)(nil),          // 7: longshore.internal.NotePrune
+	(*Aside)(nil),              // 8: longshore.internal.Aside
+	(*Audit)(nil),              // 9: longshore.internal.Audit
+	(*HistoryPosition)(nil),    // 10: longshore.internal.HistoryPosition
+	(*NoteLocks)(nil),          // 11: longshore.internal.NoteLocks
+	(*AddedPoint)(nil),         // 12: longshore.internal.AddedPoint
+	(*StepBackup)(nil),         // 13: longshore.internal.StepBackup
+	(*Piece)(nil),              // 14: longshore.internal.Piece
+	(*PieceTable)(nil),         // 15: longshore.internal.PieceTable
+	(*CutName)(nil),            // 16: longshore.internal.CutName
+	(*CutRequest)(nil),         // 17: longshore.internal.CutRequest
+	(*Tracking)(nil),           // 18: longshore.internal.Tracking
+	(*UnwrittenRequest)(nil),   // 19: longshore.internal.UnwrittenRequest
+	(*WritePosition)(nil),      // 20: longshore.internal.WritePosition
+	(*NodePosition)(nil),       // 21: longshore.internal.NodePosition
+	(*WrittenSpans)(nil),       // 22: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),        // 23: longshore.internal.CutResponse
+	(*HeldPiece)(nil),          // 24: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),        // 25: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),          // 26: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),       // 27: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),        // 28: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),         // 29: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),   // 30: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil),  // 31: longshore.internal.StepBackup.Commit
+	(*StepBackup_LeftOut)(nil), // 32: longshore.internal.StepBackup.LeftOut
+	nil,                        // 33: longshore.internal.StepBackup.Taken.PositionsEntry
+	nil,                        // 34: longshore.internal.CutRequest.MarkedEntry
+	nil,                        // 35: longshore.internal.CutResponse.IndexesEntry
+	nil,                        // 36: longshore.internal.CutResponse.MarkedEntry
+	nil,                        // 37: longshore.internal.CutResponse.BasesEntry
+	(*CopyOrder_Batch)(nil),    // 38: longshore.internal.CopyOrder.Batch
+	nil,                        // 39: longshore.internal.CopyOrder.Batch.BasesEntry
+	(*api.BackupRequest)(nil),  // 40: longshore.v1.BackupRequest
+	(*api.Prune)(nil),          // 41: longshore.v1.Prune
+	(*CoordinatorLock)(nil),    // 42: longshore.internal.CoordinatorLock
+	(*api.MissingTables)(nil),  // 43: longshore.v1.MissingTables
+	(*api.Traffic)(nil),        // 44: longshore.v1.Traffic
+	(*Totals)(nil),             // 45: longshore.internal.Totals
+	(*Slice)(nil),              // 46: longshore.internal.Slice
+	(*File)(nil),               // 47: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	39, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	40, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
-	5,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
-	11, // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
-	11, // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
-	11, // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
-	8,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
-	7,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
-	40, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
-	40, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
-	41, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
-	42, // 11: longshore.internal.AddedPoint.lacks:type_name -> longshore.v1.MissingTables
-	29, // 12: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	30, // 13: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	14, // 14: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	6,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
+	12, // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	12, // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	12, // 5: longshore.internal.Standing.full:type_name -> longshore.internal.AddedPoint
+	9,  // 6: longshore.internal.Standing.audit:type_name -> longshore.internal.Audit
+	8,  // 7: longshore.internal.Standing.aside:type_name -> longshore.internal.Aside
+	41, // 8: longshore.internal.Standing.last_prune:type_name -> longshore.v1.Prune
+	41, // 9: longshore.internal.NotePrune.prune:type_name -> longshore.v1.Prune
+	42, // 10: longshore.internal.NoteLocks.locks:type_name -> longshore.internal.CoordinatorLock
+	43, // 11: longshore.internal.AddedPoint.lacks:type_name -> longshore.v1.MissingTables
+	30, // 12: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	31, // 13: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	15, // 14: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
 	1,  // 15: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	13, // 16: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	19, // 17: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
-	33, // 18: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
-	17, // 19: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
-	13, // 20: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
-	19, // 21: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
-	19, // 22: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
-	21, // 23: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
-	34, // 24: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
-	35, // 25: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
-	36, // 26: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
-	13, // 27: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	25, // 28: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	27, // 29: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	37, // 30: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
-	43, // 31: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	27, // 32: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	44, // 33: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	28, // 34: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	45, // 35: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
-	46, // 36: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	44, // 37: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	32, // 38: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
-	44, // 39: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	43, // 40: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	8,  // 41: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
-	31, // 42: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
-	20, // 43: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
-	38, // 44: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
-	16, // 45: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	19, // 46: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
-	18, // 47: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
-	15, // 48: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	24, // 49: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	15, // 50: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	22, // 51: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	21, // 52: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
-	22, // 53: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
-	23, // 54: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	26, // 55: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	22, // 56: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	14, // 16: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	20, // 17: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	34, // 18: longshore.internal.CutRequest.marked:type_name -> longshore.internal.CutRequest.MarkedEntry
+	18, // 19: longshore.internal.CutRequest.tracking:type_name -> longshore.internal.Tracking
+	14, // 20: longshore.internal.CutRequest.pieces:type_name -> longshore.internal.Piece
+	20, // 21: longshore.internal.NodePosition.position:type_name -> longshore.internal.WritePosition
+	20, // 22: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	22, // 23: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	35, // 24: longshore.internal.CutResponse.indexes:type_name -> longshore.internal.CutResponse.IndexesEntry
+	36, // 25: longshore.internal.CutResponse.marked:type_name -> longshore.internal.CutResponse.MarkedEntry
+	37, // 26: longshore.internal.CutResponse.bases:type_name -> longshore.internal.CutResponse.BasesEntry
+	14, // 27: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	26, // 28: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	28, // 29: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	38, // 30: longshore.internal.CopyOrder.batch:type_name -> longshore.internal.CopyOrder.Batch
+	44, // 31: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	28, // 32: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	45, // 33: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	29, // 34: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	46, // 35: longshore.internal.CopiedTable.slices:type_name -> longshore.internal.Slice
+	47, // 36: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	45, // 37: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	33, // 38: longshore.internal.StepBackup.Taken.positions:type_name -> longshore.internal.StepBackup.Taken.PositionsEntry
+	45, // 39: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	44, // 40: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	9,  // 41: longshore.internal.StepBackup.Commit.audit:type_name -> longshore.internal.Audit
+	32, // 42: longshore.internal.StepBackup.Commit.left_out:type_name -> longshore.internal.StepBackup.LeftOut
+	21, // 43: longshore.internal.StepBackup.Taken.PositionsEntry.value:type_name -> longshore.internal.NodePosition
+	39, // 44: longshore.internal.CopyOrder.Batch.bases:type_name -> longshore.internal.CopyOrder.Batch.BasesEntry
+	17, // 45: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	20, // 46: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	19, // 47: longshore.internal.Backups.Unwritten:input_type -> longshore.internal.UnwrittenRequest
+	16, // 48: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	25, // 49: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	16, // 50: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	23, // 51: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	22, // 52: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	23, // 53: longshore.internal.Backups.Unwritten:output_type -> longshore.internal.CutResponse
+	24, // 54: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	27, // 55: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	23, // 56: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
 	51, // [51:57] is the sub-list for method output_type
 	45, // [45:51] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
@@ -3475,7 +3532,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[11].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -3493,7 +3550,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,6 +60,7 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.NotePrune.damaged":        7,
 	"longshore.internal.JobRecord.rot":            7,
 	"longshore.internal.Command.note_damage":      7,
+	"longshore.internal.Command.note_rot":         7,
 	"longshore.internal.StepBackup.mended":        7,
 	"longshore.internal.BackupRecord.damage":      7,
 	"longshore.internal.AddedPoint.lacks":         7,

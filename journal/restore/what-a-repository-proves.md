@@ -25,6 +25,18 @@ The options were weighed by reasoning, and only the chosen ones were built.
 - **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.
 - **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. A file beside the catalog could mark disks that are copied between that start and `upgrade finish`; it was not built, since that step closes the gap. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
 
+## A replica at the source's own URL
+
+Take two worlds. In one, the standby reads the real repository, and the source is lost just after point P. In the other, it reads a replica that stopped at P before the standby first looked, while the source froze and added a later point.
+The standby has the same URL, gets the same objects, and is given the same command. A failover must open P in the first world with no further step, so it opens P in the second. Only the operator knows that a freeze was meant, and so the manual's move has them check the `Source` line before clients move.
+
+Two rules would catch some replicas. Both were weighed by reasoning, and neither was built.
+
+| Rule | Why not |
+|---|---|
+| The term names the inode of the history's folder | A replica of blocks or snapshots keeps it, and a bucket has none. Some shares number files anew for each mount, so a true failover would be refused |
+| The source repeats standbys' holds in its points. A point that is two later than a hold, and lacks it, shows a replica | It needs a standby that may write, and a replica that has moved on twice since. Replication in both directions passes. It adds a listing to every point, and a stored field that the sixth release calls damage |
+
 ## The model
 
 `TestNoChainOfCopiesGivesAWrongPoint` now lets each owner have served since any earlier time, and knows every point wherever it is stored. An answer must be the last point of the cluster that served. Its copies include unmarked ones, and it also asks for the present time.

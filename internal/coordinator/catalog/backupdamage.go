@@ -44,14 +44,36 @@ func (c *Catalog) LastBackupsDamage() (_ *pb.JobRecord, damage string) {
 // keepRot remembers where a restore has found damage, before it is given another copy to go on from.
 func (c *Catalog) keepRot(job *pb.JobRecord) {
 	if c.header.Version >= DamageVersion && job.TablesFailed > 0 {
-		job.Rot = &pb.Rot{Urls: job.URLs(), Point: job.Point, Revision: c.header.Revision}
+		c.addRot(job, job.URLs())
 	}
 }
 
-// A reading is a job that has found rot.
+// noteRot remembers where a restore has found damage that its other copies make up for.
+func (c *Catalog) noteRot(cmd *pb.NoteRot) {
+	if job := c.jobs[cmd.Job]; job != nil {
+		c.addRot(job, cmd.Urls)
+	}
+}
+
+func (c *Catalog) addRot(job *pb.JobRecord, urls []string) {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(job.Rot.GetUrls(), urls))))
+	job.Rot = &pb.Rot{Urls: all, Point: job.Point, Revision: c.header.Revision}
+}
+
+// rotStands reports whether a job's rot counts against a backup, which may be nil.
+func (c *Catalog) rotStands(job, backup *pb.JobRecord) bool {
+	if job.Rot == nil || backup == nil {
+		return false
+	}
+	return slices.ContainsFunc(c.failedReadings(), func(found reading) bool { return found.job == job && c.countsAgainst(found, backup) })
+}
+
+// A reading is a job that has found rot at a URL.
 type reading struct {
-	job *pb.JobRecord
-	*pb.Rot
+	job      *pb.JobRecord
+	url      string
+	point    string
+	revision uint64
 }
 
 // damageOf says what is known to be wrong with a job's [lastWhole] backup, given the [Catalog.failedReadings].
@@ -59,38 +81,46 @@ func (c *Catalog) damageOf(job *pb.JobRecord, failed []reading) string {
 	if job.Backup.Damage != "" {
 		return job.Backup.Damage
 	}
-	url, whole := job.Backup.Request.Url, lastWhole(job)
 	for _, found := range failed {
-		if !slices.Contains(found.Urls, url) {
-			continue
-		}
-		shares := bytes.Equal(found.job.Digest, job.Digest)
-		if whole.Origin != "" {
-			shares = whole.Origin <= found.Point
-		} else if whole.Id != "" { // it is from before the catalog recorded origins
-			shares = c.LastFullPoint(func(at, id string) bool { return at == url && id <= whole.Id }) <= found.Point
-		}
-		if shares {
+		if c.countsAgainst(found, job) {
 			return fmt.Sprintf("job %s has found damaged files there", found.job.Id)
 		}
 	}
 	return ""
 }
 
-// failedReadings returns the rot that jobs have found, unless a restore has since read all of that backup or a newer one.
+// countsAgainst reports whether a job's [lastWhole] backup may share the files of a reading.
+func (c *Catalog) countsAgainst(found reading, job *pb.JobRecord) bool {
+	switch url, whole := job.Backup.Request.Url, lastWhole(job); {
+	case found.url != url:
+		return false
+	case whole.Origin != "":
+		return whole.Origin <= found.point
+	case whole.Id != "": // it is from before the catalog recorded origins
+		return c.LastFullPoint(func(at, id string) bool { return at == url && id <= whole.Id }) <= found.point
+	}
+	return bytes.Equal(found.job.Digest, job.Digest)
+}
+
+// failedReadings returns the rot that jobs have found, unless a restore has since read all of that backup or a newer one at that URL.
 func (c *Catalog) failedReadings() (failed []reading) {
 	jobs := c.Jobs()
 	for _, job := range jobs {
-		if job.Request != nil && job.Standby == 0 && job.TablesFailed > 0 {
-			failed = append(failed, reading{job, &pb.Rot{Urls: job.URLs(), Point: job.Point}})
-		} else if job.Rot != nil && job.Standby == 0 {
-			failed = append(failed, reading{job, job.Rot})
+		if job.Standby != 0 {
+			continue
+		}
+		rot := job.Rot
+		if job.Request != nil && job.TablesFailed > 0 {
+			rot = &pb.Rot{Urls: job.URLs(), Point: job.Point}
+		}
+		for _, url := range rot.GetUrls() {
+			failed = append(failed, reading{job, url, rot.Point, rot.Revision})
 		}
 	}
 	return slices.DeleteFunc(failed, func(found reading) bool {
 		return slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool {
-			later := job.Number > found.job.Number && job.EndedRevision > found.Revision
-			return later && readsAll(job) && slices.Contains(found.Urls, job.Request.Url) && found.Point <= job.Point
+			later := job.Number > found.job.Number && job.EndedRevision > found.revision
+			return later && readsAll(job) && found.url == job.Request.Url && found.point <= job.Point
 		})
 	})
 }

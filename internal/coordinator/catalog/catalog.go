@@ -337,6 +337,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_NoteDamage:
 		c.noteDamage(k.NoteDamage)
 		return nil
+	case *pb.Command_NoteRot:
+		c.noteRot(k.NoteRot)
+		return nil
 	case *pb.Command_NoteLocks:
 		c.noteLocks(k.NoteLocks)
 		return nil

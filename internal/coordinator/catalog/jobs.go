@@ -15,6 +15,9 @@ import (
 // KeptJobs is how many jobs are remembered that have ended, and hold neither tables nor objects to delete.
 const KeptJobs = 1000
 
+// outlivingVersion is the cluster version from which a job outlives that list while a guard rests on it.
+const outlivingVersion = 7
+
 // Job returns a job's record by its number, or nil.
 func (c *Catalog) Job(number uint64) *pb.JobRecord { return c.jobs[number] }
 
@@ -151,7 +154,14 @@ func (c *Catalog) forgetJobs() {
 	forgotten := max(0, len(done)-KeptJobs)
 	c.abridgeJobs(done[forgotten:])
 	for _, job := range done[:forgotten] {
-		c.forget(job)
+		switch {
+		case c.header.Version < outlivingVersion:
+			c.forget(job)
+		case c.PromotionStands(job):
+			job.Following.Owner = "" // the right to take over rests on the later jobs, which will be forgotten
+		case !c.rotStands(job, lastBackup):
+			c.forget(job)
+		}
 	}
 }
 

@@ -77,10 +77,23 @@ func ShareURL(a, b *pb.JobRecord) bool {
 	return slices.ContainsFunc(a.URLs(), func(url string) bool { return slices.Contains(b.URLs(), url) })
 }
 
-// TookThePlaceOf reports whether a standby is known to have taken the place of the tables that an earlier one had opened.
-func TookThePlaceOf(job, earlier *pb.JobRecord) bool {
+// tookThePlaceOf reports whether a standby is known to have taken the place of the tables that an earlier one had opened.
+func tookThePlaceOf(job, earlier *pb.JobRecord) bool {
 	return job.Number > earlier.Number && job.Following.GetPoints() > 0 && hasAllTables(job) &&
 		(ShareURL(job, earlier) || Replaces(job) && job.Following.Source == earlier.Following.Source)
+}
+
+// PromotionStands reports whether a job has put the cluster in its source's place, and no standby has taken the place of its tables since.
+func (c *Catalog) PromotionStands(job *pb.JobRecord) bool {
+	if job.Following == nil || !Promoted(job) || !TakesOver(job) {
+		return false
+	}
+	for _, later := range c.jobs {
+		if tookThePlaceOf(later, job) {
+			return false
+		}
+	}
+	return true
 }
 
 // forgetPromotions takes from some promoted standbys the right to take their repositories over. That is for the tables which they opened,

@@ -17,8 +17,12 @@ import (
 func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 	tried := map[uint64]bool{}   // by unit
 	counted := map[uint64]bool{} // by job
+	noted := map[rotAt]bool{}
 	round := sync.OnceValue(func() *balance.Round { return balance.NewRound(v) })
 	for _, s := range shards {
+		if note := noteRot(v, s, noted); note != nil {
+			commands = append(commands, note)
+		}
 		commands = append(commands, stepLate(v, s)...)
 		var command *pb.Command
 		switch damage := soleDamage(v, s); {
@@ -40,6 +44,27 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 		}
 	}
 	return commands
+}
+
+type rotAt struct {
+	job uint64
+	url string
+}
+
+// noteRot records where the replicas of s have found the backup damaged, unless that is known or is among the noted, to which it adds.
+func noteRot(v *health.View, s *pb.Shard, noted map[rotAt]bool) *pb.Command {
+	var urls []string
+	for _, r := range s.Replicas {
+		for _, url := range v.Report(s, r).GetDamagedUrls() {
+			if job, at := v.Job(s.Job), (rotAt{s.Job, url}); job != nil && !noted[at] && !slices.Contains(job.Rot.GetUrls(), url) {
+				urls, noted[at] = append(urls, url), true
+			}
+		}
+	}
+	if len(urls) == 0 || v.Version() < catalog.DamageVersion {
+		return nil
+	}
+	return &pb.Command{Kind: &pb.Command_NoteRot{NoteRot: &pb.NoteRot{Job: s.Job, Urls: urls}}}
 }
 
 // waitsForPlan reports whether the next step of an unpublished shard needs more of its job's plan than has been written.

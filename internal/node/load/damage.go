@@ -182,11 +182,15 @@ func (d *download) blame(failed failure, now time.Time) {
 	}
 	d.noteStuck(failed.piece, now)
 	if h.damage, h.unexplained = "", true; !isFlaw {
+		failed.at.judged = failed.at.judged || h.flaws() >= damageConfirmations-1
 		d.blamePath(failed, failed.err)
 		return
 	}
 	if e.add(wrong, now, failed.at.root.failed) && h.rechecked {
 		h.damage = wrong
+		if d.judges() {
+			failed.at.judged, failed.at.damaged = true, true
+		}
 	}
 	if h.unexplained = e.varies; e.varies {
 		err := fmt.Errorf("the store gives different wrong answers; check it and the network: %w", failed.err)

@@ -77,7 +77,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	j, f, size := d.job, p.file, p.to-p.from
 	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, sent: now, others: l.window.InFlight()}
-	q.at, q.hash = j.locate(f, now), d.continueHash(p)
+	q.at, q.hash = d.locate(f, now), d.continueHash(p)
 	if h := f.historyAt(q.at); h != nil {
 		ctx = objstore.Retry(ctx, h.retries)
 	}

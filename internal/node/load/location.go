@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // A job's backup may be at several locations. Each request goes to the one that has failed its file least,
-// and to the earliest among equals.
+// and to the earliest among equals. But damage must not pass unreported, so a file stays with a location
+// that answers wrongly until one such file has been judged there, as it would be with no other location.
 const (
 	// A wrong answer counts as flawPenalty failures, since it is less likely to pass.
 	flawPenalty = 4
@@ -30,6 +32,8 @@ type location struct {
 
 	failures int // of requests for any file, since one was last checked
 	lastSent time.Time
+	// judged says that a file has been proven damaged here, or that the peers have failed to confirm one. damaged is the former.
+	judged, damaged bool
 }
 
 // history is how one location has failed one file.
@@ -48,6 +52,19 @@ type history struct {
 	rechecked        bool // a peer has confirmed the damage, or none has to
 	damage           flaw // proven by the last failure
 	unexplained      bool // the last failure was no step towards such a proof
+}
+
+// flaws returns the length of the run of equal wrong answers.
+func (h *history) flaws() int { return max(h.refusals.count, h.hashes.count) }
+
+// damagedURLs returns the locations at which a file has been proven damaged, if the job has several.
+func (j *job) damagedURLs() (urls []string) {
+	for _, at := range j.locations {
+		if at.damaged && len(j.locations) > 1 {
+			urls = append(urls, at.url)
+		}
+	}
+	return urls
 }
 
 // setLocations puts the job's locations in the order of urls, which has all of them. A change gives
@@ -73,8 +90,16 @@ func (j *job) location(url string) *location {
 	return nil
 }
 
+// judges reports whether the download's peers are asked about damage. Those of a sealed shard are not, as its first pass has read the same files.
+func (d *download) judges() bool { return d.replica.shard.GetState() == pb.Shard_LOADING }
+
 // locate returns where to send the next request for f.
-func (j *job) locate(f *file, now time.Time) *location {
+func (d *download) locate(f *file, now time.Time) *location {
+	for _, h := range f.histories {
+		if d.judges() && !h.at.judged && !h.unexplained && h.flaws() > 0 {
+			return h.at
+		}
+	}
 	penalty := func(at *location) (n int) {
 		if at.failures >= downFailures && now.Sub(at.lastSent) < downRetry {
 			n = downPenalty
@@ -84,7 +109,7 @@ func (j *job) locate(f *file, now time.Time) *location {
 		}
 		return n
 	}
-	return slices.MinFunc(j.locations, func(a, b *location) int { return penalty(a) - penalty(b) })
+	return slices.MinFunc(d.job.locations, func(a, b *location) int { return penalty(a) - penalty(b) })
 }
 
 // historyAt returns how a location has failed f, or nil if it never has.

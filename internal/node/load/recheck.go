@@ -83,7 +83,7 @@ func (l *Loader) recheck(q *request, wrong error) error {
 	addresses := map[string]string{}
 	l.locked(func() {
 		h := f.failedAt(q.at)
-		due = !h.rechecked && max(h.refusals.count, h.hashes.count) >= damageConfirmations-1
+		due = !h.rechecked && h.flaws() >= damageConfirmations-1
 		// Damage fails no table of a sealed shard: the replica is filled from a peer instead.
 		if due && d.replica.shard.GetState() == pb.Shard_LOADING {
 			for _, r := range d.replica.shard.Replicas {

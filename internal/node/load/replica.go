@@ -178,7 +178,7 @@ func (l *Loader) report(r *replica) {
 	if r.shard == nil || r.dropped || r.taken {
 		return
 	}
-	report := &pb.ReplicaReport{Shard: r.shardID, Replica: r.id, Epoch: r.epoch(), Damage: r.damage}
+	report := &pb.ReplicaReport{Shard: r.shardID, Replica: r.id, Epoch: r.epoch(), Damage: r.damage, DamagedUrls: r.job.damagedURLs()}
 	report.OnePass = r.job.onePass && r.shard.Member(r.id).GetLate()
 	switch {
 	case r.loaded():

@@ -145,10 +145,8 @@ func (rn *Runner) mayHaveLeft(ctx context.Context, at manifest.Identity, takeOve
 func (rn *Runner) hasReplacedOwner(at located) bool {
 	own, source := rn.clusterID(), at.root.Point.Cluster
 	return source != own && jobs.Get(rn, func(v *health.View) bool {
-		all := v.Jobs()
-		return slices.ContainsFunc(all, func(job *pb.JobRecord) bool {
-			return job.Following != nil && job.Following.Source == source && catalog.Promoted(job) && catalog.TakesOver(job) &&
-				!at.home.HasOwnedSince(own, job.Point) && !slices.ContainsFunc(all, func(later *pb.JobRecord) bool { return catalog.TookThePlaceOf(later, job) })
+		return slices.ContainsFunc(v.Jobs(), func(job *pb.JobRecord) bool {
+			return v.PromotionStands(job) && job.Following.Source == source && !at.home.HasOwnedSince(own, job.Point)
 		})
 	})
 }
