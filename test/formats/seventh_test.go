@@ -18,10 +18,16 @@ import (
 
 // Most records of cluster version 7 come only from faults, so this set is made up: a checkpoint and a log entry that have each of them.
 func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
-	const standing, standby, restore, token = 1, 2, 3, 9
+	const standing, standby, restore, rollback, token = 1, 2, 3, 4, 9
 	node := &pb.NodeRecord{Name: "node-1", Disk: 1, MountPoint: "/data"}
 	refusals := []*pb.Refusal{{Reason: api.Reason_REASON_REFUSED, NameTaken: true}, {Reason: api.Reason_REASON_GAVE_UP}}
 	newest := &pb.AddedPoint{Id: "b", Origin: "a", Lacks: &api.MissingTables{Count: 1, Names: []string{"late"}}}
+	compared := &pb.Progress_Range{Start: []byte("a"), End: []byte("b"), Node: "node-1", Held: 3, Result: &pb.Compared{}, Read: true}
+	progress := &pb.Progress{
+		Tables: []*pb.Progress_Table{{Id: 1, Ranges: []*pb.Progress_Range{compared}, Files: []uint32{0}}},
+		Files:  []*pb.PatchFile{{Nodes: []string{"node-1"}}}, Withdrawn: []uint64{2},
+	}
+	encoded := value(proto.Marshal(progress))
 	jobs := []*pb.JobRecord{
 		{Number: standing, Id: "standing", Backup: &pb.BackupRecord{
 			Request: &api.BackupRequest{Url: urlOf("main")}, Damage: "an object is missing", Origin: "a", Standing: &pb.Standing{Newest: newest},
@@ -33,6 +39,7 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 			Number: restore, Id: "restore", State: pb.JobRecord_CANCELLED, Request: &api.RestoreRequest{Url: urlOf("main")},
 			Rot: &pb.Rot{Urls: []string{urlOf("main")}, Point: "a", Revision: 5},
 		},
+		{Number: rollback, Id: "rollback", Request: &api.RestoreRequest{Url: urlOf("main")}, Rewind: &pb.Rewind{Progress: [][]byte{encoded}}},
 	}
 	entry := &pb.Batch{Commands: []*pb.Command{
 		{Kind: &pb.Command_NoteMountPoint{NoteMountPoint: &pb.NodeRecord{Name: "node-1", Disk: 1, MountPoint: "/volume"}}},
@@ -41,9 +48,13 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 		// The commands from here on are only read.
 		{Kind: &pb.Command_StepBackup{StepBackup: &pb.StepBackup{Mended: true, Step: &pb.StepBackup_Commit_{Commit: &pb.StepBackup_Commit{Origin: "a"}}}}},
 		{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{NodesBehind: []string{"node-1"}}}},
+		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_NoteProgress{NoteProgress: encoded}}}},
+		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_OpenGroups{
+			OpenGroups: &pb.StepRewind_Groups{Tables: []uint64{1}, Groups: 1, Writes: 2, WriteBytes: 3},
+		}}}},
 	}}
 	checkNewAndSaved(t, "catalog-records", func(dir string) {
-		header := &pb.Header{Cluster: 1, Lineage: 1, Revision: 10, Version: 7, LastJob: restore, LastTable: 2}
+		header := &pb.Header{Cluster: 1, Lineage: 1, Revision: 10, Version: 7, LastJob: rollback, LastTable: 2}
 		for i, refusal := range refusals {
 			header.Answers = append(header.Answers, &pb.Answer{Token: token + uint64(i), Refusal: refusal})
 		}
@@ -67,6 +78,9 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 		sameJobs := slices.EqualFunc(c.Jobs(), jobs, func(a, b *pb.JobRecord) bool { return proto.Equal(a, b) })
 		if !sameJobs || !proto.Equal(c.Node("node-1"), node) || !proto.Equal(saved, entry) {
 			t.Fatalf("the set has the jobs %v, the node %v and the entry %v", c.Jobs(), c.Node("node-1"), saved)
+		}
+		if got := new(pb.Progress); version.Decode(c.Job(rollback).Rewind.Progress[0], got) != nil || !proto.Equal(got, progress) {
+			t.Errorf("the rollback's progress is %v", got)
 		}
 		for i, refusal := range refusals {
 			if answer := c.Answer(token + uint64(i)); !proto.Equal(answer.GetRefusal(), refusal) {
