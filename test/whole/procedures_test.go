@@ -3,6 +3,8 @@ package whole_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -157,4 +159,22 @@ func TestAFreezeStopsNoWritesWhileTheStandingBackupsStoreIsDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFreezeTriesAgainAStandingBackupWhoseLastPointFailed(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s := newSource(w, "main")
+		s.Run("backup", "--repo", s.url, "--every", "24h", "--id", "standing")
+		s.put("a", "key", "later")
+		data, away := filepath.Join(w.Store.Dir, "repo", "data"), filepath.Join(w.Store.Dir, "away")
+		w.Must(os.Rename(data, away))
+		for range 2 { // the first may succeed, since it looks for the objects only after its point
+			if s.Start("freeze").Err() == nil {
+				s.Run("unfreeze")
+			}
+		}
+		mentions(w, fmt.Sprint(s.Start("freeze").Err()), "job standing cannot add a point")
+		s.Run("backup", "--repo", s.url, "--full")
+		s.Run("freeze")
+	})
 }

@@ -111,7 +111,7 @@ func (rn *Runner) AddPointsNow(v *health.View) {
 	rn.mu.Lock()
 	defer rn.mu.Unlock()
 	for _, job := range v.RunningBackups() {
-		if r := rn.runs[job.Number]; r != nil && addsPoints(job) {
+		if r := rn.runs[job.Number]; r != nil && triesPoints(job) {
 			r.wanted = max(r.wanted, job.Backup.Attempt+1)
 		}
 	}
