@@ -1,7 +1,10 @@
 package health
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -23,6 +26,39 @@ func TestBytesThatNoPeerHasPayForNoTrial(t *testing.T) {
 		}
 		if got := v.Flow(job).Sharing(); got != want {
 			t.Errorf("most of the bytes are in sealed shards: %t; got %v, want %v", sealed, got, want)
+		}
+	}
+}
+
+// A link of 0.2 MB/s is the limit. It delivers in lumps, and holds back up to four of them.
+func TestLumpsOnASlowLinkWinNoTrial(t *testing.T) {
+	const job, link, lump, tick = 1, 200e3, 8 << 10, 50 * time.Millisecond
+	for seed := range uint64(50) {
+		v, random := witnessedView(), rand.New(rand.NewPCG(seed, 0))
+		n := v.Status("a")
+		n.Left = map[uint64]int64{}
+		v.flow(job).Loading = 1
+		v.countPart(loadPart{node: n, job: job, left: 1 << 40}, 1)
+		was, held, tried := &pb.Intake{Sharing: pb.Sharing_SHARING_OFF}, 0.0, false
+		for at := tick; at < 90*time.Second; at += tick {
+			now := &pb.Intake{StoreBytes: was.StoreBytes, PeerBytes: was.PeerBytes, Micros: at.Microseconds(), WaitingMicros: at.Microseconds()}
+			now.Sharing = cmp.Or(v.Flow(job).Sharing(), pb.Sharing_SHARING_OFF)
+			if tried = tried || now.Sharing.Copies(); now.Sharing.HasVerdict() {
+				t.Fatalf("seed %d: the job shares after %v", seed, at)
+			}
+			for held += link * tick.Seconds(); held >= lump*float64(1+random.IntN(5)); held -= lump {
+				if now.Sharing.Copies() && random.IntN(2) == 0 {
+					now.PeerBytes += lump
+				} else {
+					now.StoreBytes += lump
+				}
+			}
+			v.Now = v.Now.Add(tick)
+			v.noteIntake(job, n, was, now)
+			was = now
+		}
+		if !tried {
+			t.Fatalf("seed %d: no trial was made", seed)
 		}
 	}
 }

@@ -99,11 +99,19 @@ func TestTheReplicaThatComesFirstHashesAndReadsBackForAll(t *testing.T) {
 	late := w.nodeOnRealDisk(3)
 	w.setFault(func(context.Context, string, int, []byte) (io.Reader, error) { return nil, io.ErrUnexpectedEOF })
 	late.load(s)
+	var d *download
 	eventually(t, "the checker's fingerprints, passed on by the leader", func() (same bool) {
 		var made fingerprints
 		checker.locked(func() { made = checker.replicas[s.Id].download.made })
-		late.locked(func() { d := late.replicas[s.Id].download; same = d != nil && bytes.Equal(d.given, made) })
+		late.locked(func() { d = late.replicas[s.Id].download; same = d != nil && bytes.Equal(d.given, made) })
 		return same
+	})
+	late.locked(func() {
+		for i := range d.files {
+			if d.newHash(&d.files[i]).sha != nil {
+				t.Errorf("the late replica computes the SHA-256 of file %d", i)
+			}
+		}
 	})
 	w.setFault(nil)
 	late.seal(s)

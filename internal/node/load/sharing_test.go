@@ -52,3 +52,16 @@ func TestANodeWithNothingToReadKeepsTheStoreBusyWhenToldTo(t *testing.T) {
 		}
 	}
 }
+
+// The leader makes a trial only for nodes that say that they wait.
+func TestANodeThatHoldsItselfUpReportsNoWaitForBytes(t *testing.T) {
+	for limit, waits := range map[pb.JobReport_Limit]bool{
+		pb.JobReport_LINK: true, pb.JobReport_STORE: true,
+		pb.JobReport_DISK: false, pb.JobReport_PROCESSOR: false, pb.JobReport_CLIENTS: false,
+	} {
+		_, j := idleLoader(&pb.JobOrder{Sharing: pb.Sharing_SHARING_OFF})
+		if j.sharing.tick(sample{Time: time.Second, Hungry: true, Reading: true}, limit); j.intake().WaitingMicros > 0 != waits {
+			t.Errorf("with the limit %v, the node reports %v", limit, j.intake())
+		}
+	}
+}
