@@ -2,8 +2,11 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 const (
@@ -19,9 +22,11 @@ const (
 )
 
 // An allowance keeps a few small pages from taking any amount of memory, by what they decompress to or by being named again and again.
+// It also stops a valid list before it outgrows the heap, which may have half of the process's memory.
 type allowance struct {
-	read map[hexDigest]bool
-	kept int64 // less what the pages have earned
+	read         map[hexDigest]bool
+	kept, earned int64
+	copied       bool // the reader copies what it has kept, once it has all
 }
 
 // spend accounts for what is kept of a page.
@@ -31,10 +36,17 @@ func (a *allowance) spend(p *page, kept int64) error {
 	}
 	if !a.read[p.SHA256] {
 		a.read[p.SHA256] = true
-		a.kept -= keptRatio * p.Size
+		a.earned += keptRatio * p.Size
 	}
-	if a.kept += kept; a.kept > freeBytes {
+	if a.kept += kept; a.kept > freeBytes+a.earned {
 		return invalid("page %s: its list unpacks to over %d MiB and %d times its stored size", p.Name, freeBytes>>20, keptRatio)
+	}
+	needed := a.kept
+	if a.copied {
+		needed *= 2
+	}
+	if memory := limits.Memory(); needed > max(memory/2, freeBytes) {
+		return fmt.Errorf("page %s: its list needs more than half of this process's %d MiB; give it more memory, or name fewer tables", p.Name, memory>>20)
 	}
 	return nil
 }

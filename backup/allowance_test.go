@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
@@ -117,7 +118,7 @@ func TestOnlyABundleThatIsTooLongIsRefusedAndSoon(t *testing.T) {
 }
 
 // No list that a writer makes stores less for each entry.
-func TestAMillionEmptyTablesAreRead(t *testing.T) {
+func TestAMillionEmptyTablesAreReadIfTheyFit(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const count = 1_200_000
 	store := new(backuptest.Memory)
@@ -128,5 +129,11 @@ func TestAMillionEmptyTablesAreRead(t *testing.T) {
 	b := must(w.Commit(t.Context()))
 	if tables := must(b.Tables(t.Context(), backup.Selection{})); len(tables) != count {
 		t.Errorf("got %d tables", len(tables))
+	}
+	// Such a list is as valid as any other, but a process that it would exhaust must refuse it.
+	defer func(memory func() int64) { limits.Memory = memory }(limits.Memory)
+	limits.Memory = func() int64 { return 512 << 20 }
+	if _, err := b.Tables(t.Context(), backup.Selection{}); !strings.Contains(fmt.Sprint(err), "more memory") || errors.Is(err, backup.ErrInvalid) {
+		t.Errorf("with little memory, got %v", err)
 	}
 }

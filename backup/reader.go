@@ -270,7 +270,7 @@ func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) (
 	var (
 		parts [][]Table
 		sum   tally
-		room  allowance
+		room  = allowance{copied: true}
 	)
 	err := readPages(ctx, b, pages, parseTable, func(i int, tables []Table) error {
 		if err := chosen[i].link(tables, &sum); err != nil {

@@ -17,6 +17,8 @@ Refusing a repeated page was not enough: 1,500 names for the same bytes do as we
 What sets a real list apart is that each entry stores something, a digest or at least a name. So the bound is a ratio. The poorest list that a writer makes, 1.2 million empty tables with numbered names, passes it.
 
 Someone who can write 8 MB of pages can still make a reader keep 2 GB. That is the size of a real backup with some millions of tables, which the format allows.
+So the ratio cannot fall, and a second bound is the reader's own: it stops once a list would need over half of the process's memory, which is all that Go's heap gets. Tables count twice, since they are copied once.
+That error does not call the backup invalid, so no prune deletes it, and a larger machine reads it. A list just within the bound can still exhaust a coordinator once it is planned, as a real one of that size would. `TestAMillionEmptyTablesAreReadIfTheyFit` shows the bound.
 
 The fuzz tests found the last two rows: `backups copy` took 800 MB for a bundle that had grown to 2 GiB, and `import --join` allocated for as many parts as a receipt claimed.
 The cost is one more request for each bundle over 16 MiB that a copy reads, and a second decompression of each receipt.
