@@ -13,7 +13,7 @@ Without `--quoting`, the first row that two forms read differently is refused, a
 | Between | Refused |
 |---|---|
 | Tabs or bars | A cell that begins with a quote, any backslash, and a CR that is not the header's line end |
-| Commas or semicolons | `\\` or `\"` inside quotes, `\0` or a backslash before a line break there, a bare `\N`, and a lone CR outside quotes |
+| Commas or semicolons | `\\` or `\"` inside quotes, `\0` or a backslash before a line break there, a bare `\N`, a cell outside quotes whose backslashes could all be MySQL's, and a lone CR there |
 | Any, under a header such as `id, name` | A space after a separator |
 
 A file of one column shows no separator, so it counts as tabs unless it is named `.csv`.

@@ -46,9 +46,10 @@ func TestABareLFAmongCRLFIsRefusedWithBackslashes(t *testing.T) {
 	}
 }
 
-func TestAMarkerOfItsFilesSecondDoesNotVouchForLaterFiles(t *testing.T) {
+// checkAppended returns an error if a folder passes as finished, although its later file is an hour younger than its marker.
+func checkAppended(t *testing.T, markedAfter time.Duration) error {
 	dir := writeFolder(t, map[string]string{"a.csv": "id\n1\n", "b.csv": "id\n2\n", "_SUCCESS": ""})
-	for name, after := range map[string]time.Duration{"a.csv": 0, "_SUCCESS": 50 * time.Millisecond, "b.csv": time.Hour} {
+	for name, after := range map[string]time.Duration{"a.csv": 0, "_SUCCESS": markedAfter, "b.csv": time.Hour} {
 		if err := os.Chtimes(dir+"/"+name, time.Time{}, time.Unix(1e9, 0).Add(after)); err != nil {
 			t.Fatal(err)
 		}
@@ -58,7 +59,17 @@ func TestAMarkerOfItsFilesSecondDoesNotVouchForLaterFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	if listing.CheckFinished() == nil {
-		err = errors.New("the folder passes as finished")
+		return errors.New("the folder passes as finished")
 	}
-	knownbug.Expect(t, "`import` can take a failed append for a finished job", "passes as finished", err)
+	return nil
+}
+
+func TestAMarkerOfItsFilesSecondDoesNotVouchForLaterFiles(t *testing.T) {
+	if err := checkAppended(t, 50*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAMarkerWithItsFilesTimeDoesNotVouchForLaterFiles(t *testing.T) {
+	knownbug.Expect(t, "`import` can take a failed append for a finished job", "passes as finished", checkAppended(t, 0))
 }

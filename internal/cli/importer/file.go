@@ -43,7 +43,7 @@ func statLocal(path, name string) (objstore.Entry, error) {
 	if err := unix.Stat(path, &info); err != nil {
 		return objstore.Entry{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return objstore.Entry{Name: name, Size: info.Size, ETag: fmt.Sprintf("%d.%d %d", info.Mtim.Sec, info.Mtim.Nsec, info.Ctim.Nano()), Written: info.Mtim.Sec}, nil
+	return objstore.Entry{Name: name, Size: info.Size, ETag: fmt.Sprintf("%d.%d %d", info.Mtim.Sec, info.Mtim.Nsec, info.Ctim.Nano()), Written: info.Mtim.Nano()}, nil
 }
 
 var errChanged = errors.New("the file changed while it was being read; try again once nothing writes to it")

@@ -141,7 +141,7 @@ func (l *Listing) addPath(ctx context.Context, name string) error {
 }
 
 func localInput(name, place string, e objstore.Entry) Input {
-	seconds := fmt.Sprint(e.Written) // which any copy that keeps times has too
+	seconds := fmt.Sprint(second(e.Written)) // which any copy that keeps times has too
 	return Input{Name: name, file: localFile(name), size: e.Size, place: place, etag: e.ETag, version: seconds, partitions: partitionsOf(name)}
 }
 
@@ -228,7 +228,7 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 		if bucket.Scheme == "gs" { // it does not promise that a download has the listed ETag
 			served = ""
 		}
-		return Input{Name: place, file: object{store, store.Pinned(served), name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
+		return Input{Name: place, file: object{store, store.Pinned(served, e.Generation), name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {
@@ -267,7 +267,7 @@ func listPrefix(ctx context.Context, store objstore.RetryingStore, prefix string
 		if !fs.ValidPath(e.Name) || e.Name == "." {
 			odd = cmp.Or(odd, e.Name)
 		}
-		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag, Written: e.Written})
+		entries = append(entries, objstore.Entry{Name: strings.TrimPrefix(e.Name, prefix+"/"), Size: e.Size, ETag: e.ETag, Written: e.Written, Generation: e.Generation})
 	})
 	if err == nil && odd != "" {
 		err = fmt.Errorf(`the object %q cannot be read, since a part of its name is empty, "." or ".."; rename or delete it`, odd)

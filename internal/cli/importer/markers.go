@@ -3,6 +3,7 @@ package importer
 import (
 	"path"
 	"regexp"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -15,6 +16,7 @@ var jobID = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
 // A job that appends leaves the last job's marker in place until it succeeds. So if one job's files are all as old as the
 // marker, it vouches for no later file of another. Lateness alone shows nothing, since a copy may write the marker first.
 // Of the files whose names show no job, those from before the marker count as one, and the rest as another.
+// A file of the marker's own second is not late, so that a quick copy may write them in any order.
 func markedFiles(entries, files []objstore.Entry) (names []string) {
 	markers := map[string]int64{} // by folder, when each was written
 	for _, e := range entries {
@@ -34,7 +36,7 @@ func markedFiles(entries, files []objstore.Entry) (names []string) {
 					j.id = "earlier"
 				}
 				jobs[j] = append(jobs[j], e)
-				late[j] = late[j] || e.Written > written
+				late[j] = late[j] || second(e.Written) > second(written)
 				break
 			}
 		}
@@ -52,3 +54,5 @@ func markedFiles(entries, files []objstore.Entry) (names []string) {
 	}
 	return names
 }
+
+func second(unixNanos int64) int64 { return time.Unix(0, unixNanos).Unix() }

@@ -110,7 +110,7 @@ func (a *azureBucket) list(ctx context.Context, prefix, after, token string) (pa
 	for _, item := range reply.Segment.BlobItems {
 		// An account with a hierarchical namespace lists its directories too.
 		if p := valueOf(item.Properties); valueOf(p.ResourceType) != "directory" {
-			page = append(page, Entry{valueOf(item.Name), valueOf(p.ContentLength), valueOf(p.AccessTier) == blob.AccessTierArchive, string(valueOf(p.ETag)), unixSeconds(valueOf(p.LastModified))})
+			page = append(page, Entry{valueOf(item.Name), valueOf(p.ContentLength), valueOf(p.AccessTier) == blob.AccessTierArchive, string(valueOf(p.ETag)), unixNanos(valueOf(p.LastModified)), 0})
 		}
 	}
 	return page, valueOf(reply.NextMarker), nil

@@ -39,9 +39,9 @@ func servedObject(resp *http.Response, offset, length int64) (Object, error) {
 		return Object{}, errors.Join(err, resp.Body.Close())
 	}
 	if length >= 0 && (resp.ContentLength > length || resp.ContentLength < 0) {
-		return Object{body{io.LimitReader(resp.Body, length), resp.Body}, size, resp.Header.Get("Etag")}, nil
+		return Object{ReadCloser: body{io.LimitReader(resp.Body, length), resp.Body}, Size: size, ETag: resp.Header.Get("Etag")}, nil
 	}
-	return Object{resp.Body, size, resp.Header.Get("Etag")}, nil
+	return Object{ReadCloser: resp.Body, Size: size, ETag: resp.Header.Get("Etag")}, nil
 }
 
 // objectSize checks that resp is a body that starts at offset, and returns the whole object's size.

@@ -15,6 +15,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -91,7 +92,9 @@ func (g *gcsBucket) get(ctx context.Context, key string, offset, length int64) (
 		defer resp.Body.Close()
 		return Object{}, g.objectRefusal(ctx, key, resp)
 	}
-	return servedObject(resp, offset, length)
+	object, err := servedObject(resp, offset, length)
+	object.Generation, _ = strconv.ParseInt(resp.Header.Get("X-Goog-Generation"), 10, 64) // a gateway may drop it
+	return object, err
 }
 
 // download sends a request, and follows the redirect with which the API may send it elsewhere. The token goes along,
@@ -177,7 +180,7 @@ func (g *gcsBucket) delete(ctx context.Context, key string) error {
 }
 
 func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page []Entry, next string, err error) {
-	query := url.Values{"fields": {"kind,nextPageToken,items(name,size,etag,updated)"}, "prettyPrint": {"false"}}
+	query := url.Values{"fields": {"kind,nextPageToken,items(name,size,etag,updated,generation)"}, "prettyPrint": {"false"}}
 	for name, value := range map[string]string{"prefix": prefix, "startOffset": after, "pageToken": token} {
 		if value != "" {
 			query.Set(name, value)
@@ -191,8 +194,9 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 		Kind, NextPageToken string
 		Items               []struct {
 			gcsObject
-			ETag    string
-			Updated time.Time
+			ETag       string
+			Updated    time.Time
+			Generation json.Number
 		}
 	}
 	if err := g.call(req, &reply); err != nil {
@@ -202,7 +206,8 @@ func (g *gcsBucket) list(ctx context.Context, prefix, after, token string) (page
 		return nil, "", errForeignAnswer
 	}
 	for _, o := range reply.Items {
-		page = append(page, Entry{Name: o.Name, Size: o.Size, ETag: o.ETag, Written: unixSeconds(o.Updated)}) // every storage class can be read at once
+		generation, _ := o.Generation.Int64()                                                                                       // an emulator may give none
+		page = append(page, Entry{Name: o.Name, Size: o.Size, ETag: o.ETag, Written: unixNanos(o.Updated), Generation: generation}) // every storage class can be read at once
 	}
 	return page, reply.NextPageToken, nil
 }

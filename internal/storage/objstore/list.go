@@ -31,11 +31,18 @@ type Entry struct {
 	Cold bool
 	// ETag changes whenever the object's contents do. A directory gives none.
 	ETag string
-	// Written is when a bucket stored it, in Unix seconds, or 0 if that is not known.
+	// Written is when a bucket stored it, in Unix nanoseconds, or 0 if that is not known. Many stores give whole seconds.
 	Written int64
+	// Generation is Google's number of the version, or 0. Its ETags need not be the same in a listing and in a read.
+	Generation int64
 }
 
-func unixSeconds(t time.Time) int64 { return max(t.Unix(), 0) }
+func unixNanos(t time.Time) int64 {
+	if t.Unix() <= 0 {
+		return 0
+	}
+	return t.UnixNano()
+}
 
 // A lister is a Store that can list a folder, as all that Open returns can.
 type lister interface {

@@ -71,8 +71,9 @@ type Store interface {
 // Object is the body of one read. The caller closes it.
 type Object struct {
 	io.ReadCloser
-	Size int64  // of the whole object, whatever range was read, or UnknownSize
-	ETag string // as in Entry, but for any quotes
+	Size       int64  // of the whole object, whatever range was read, or UnknownSize
+	ETag       string // as in Entry, but for any quotes
+	Generation int64  // as in Entry
 }
 
 // UnknownSize is an Object's Size if the store did not state it. The body then ends in io.EOF where the object does.

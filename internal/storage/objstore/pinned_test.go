@@ -16,11 +16,11 @@ type versionedStore struct {
 func (s *versionedStore) Read(context.Context, string, int64, int64) (Object, error) {
 	etag := s.etags[0]
 	s.etags = s.etags[1:]
-	return Object{io.NopCloser(strings.NewReader(etag)), int64(len(etag)), etag}, nil
+	return Object{ReadCloser: io.NopCloser(strings.NewReader(etag)), Size: int64(len(etag)), ETag: etag}, nil
 }
 
 func TestAPinnedStoreServesOnlyTheListedVersion(t *testing.T) {
-	body, err := Retrying(&versionedStore{etags: []string{`"old"`, `W/"new"`}}).Pinned("new").Get(t.Context(), "a")
+	body, err := Retrying(&versionedStore{etags: []string{`"old"`, `W/"new"`}}).Pinned("new", 0).Get(t.Context(), "a")
 	if err != nil {
 		t.Fatal(err)
 	}

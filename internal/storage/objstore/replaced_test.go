@@ -15,7 +15,7 @@ type breakingStore struct {
 }
 
 func (s *breakingStore) Read(_ context.Context, _ string, offset, _ int64) (Object, error) {
-	return Object{io.NopCloser(io.MultiReader(strings.NewReader("x"), iotest.ErrReader(io.ErrUnexpectedEOF))), 2, s.etags[offset]}, nil
+	return Object{io.NopCloser(io.MultiReader(strings.NewReader("x"), iotest.ErrReader(io.ErrUnexpectedEOF))), 2, s.etags[offset], 0}, nil
 }
 
 func TestADownloadResumesOnlyInTheSameVersion(t *testing.T) {

@@ -285,7 +285,7 @@ func (s *s3Bucket) list(ctx context.Context, prefix, after, token string) (page 
 		return nil, "", sdkRefusal(err)
 	}
 	for _, o := range reply.Contents {
-		page = append(page, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size), slices.Contains(coldClasses, o.StorageClass), aws.ToString(o.ETag), unixSeconds(aws.ToTime(o.LastModified))})
+		page = append(page, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size), slices.Contains(coldClasses, o.StorageClass), aws.ToString(o.ETag), unixNanos(aws.ToTime(o.LastModified)), 0})
 	}
 	switch next = aws.ToString(reply.NextContinuationToken); {
 	case !aws.ToBool(reply.IsTruncated):

@@ -179,3 +179,20 @@ func TestALoneCROutsideQuotesIsRefusedBetweenCommas(t *testing.T) {
 		t.Errorf("a quoted CR and mixed line ends gave %q, %v", got, err)
 	}
 }
+
+func TestMySQLsUnquotedCSVNeedsItsForm(t *testing.T) {
+	for written, meant := range map[string]string{`C:\\dir`: `C:\dir`, `a\0b`: "a\x00b", "a\\\n2\\,b": "a\n2,b", `\\\\`: `\\`} {
+		text := "id,v\n1," + written + "\n"
+		if got, err := readColumn(text, "v", Unstated); !strings.Contains(fmt.Sprint(err), "--quoting backslash") {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+		if got, err := readColumn(text, "v", Backslash); err != nil || !slices.Equal(got, []string{"1=" + meant}) {
+			t.Errorf("with its form, %q gave %q, %v", text, got, err)
+		}
+	}
+	for _, path := range []string{`C:\dir\`, `\\server\share`, `a\nb`} { // MySQL writes none of these
+		if got, err := readColumn("id,v\n1,"+path+"\n", "v", Unstated); err != nil || !slices.Equal(got, []string{"1=" + path}) {
+			t.Errorf("%q gave %q, %v", path, got, err)
+		}
+	}
+}

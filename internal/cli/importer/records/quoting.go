@@ -52,6 +52,7 @@ var (
 	errStrayCR      = errors.New("the row has a CR that is not the header's line end; pass --quoting csv if it ends the line, or if it is text, --quoting backslash for MySQL's file and --quoting none for others")
 	errUnquotedCR   = errors.New("the row has a CR outside quotes that is not the header's line end; pass --quoting csv if it ends the row, or if it is text, write the file again with all cells in quotes")
 	errQuotedEscape = errors.New(`a cell in quotes has \\, \", \0 or a backslash before a line break, which may be text or an escape; pass --quoting spark for Spark's file, --quoting mysql-csv for MySQL's, --quoting csv-null for ClickHouse's, or --quoting csv if backslashes are text`)
+	errBareEscape   = errors.New(`a cell without quotes has \\, \0 or a backslash at its end, which may be text or an escape; pass --quoting backslash for MySQL's file, --quoting spark for Spark's, or --quoting csv if backslashes are text`)
 	errBareNull     = errors.New(`a cell is \N, which may be text or no value; pass --quoting mysql-csv for MySQL's file, --quoting csv-null for ClickHouse's, --quoting spark for Spark's, or --quoting csv if it is text`)
 	errPadding      = errors.New("a space follows a separator, as in the header, and may be part of either that or the cell; pass --quoting padded to drop such spaces, or --quoting csv to keep them")
 )
@@ -67,6 +68,8 @@ func (r *rowReader) doubtCell(cell []byte) error {
 		return errPadding
 	case r.quoting == CSV && string(cell) == nullCell:
 		return errBareNull
+	case r.quoting == CSV && !r.everQuoted && mayBeMySQLs(cell):
+		return errBareEscape
 	case r.quoting == CSV:
 	case cell[0] == '"':
 		return errLeadingQuote
@@ -74,6 +77,18 @@ func (r *rowReader) doubtCell(cell []byte) error {
 		return errBackslash
 	}
 	return nil
+}
+
+// mayBeMySQLs reports whether a cell without quotes has backslashes, and each begins an escape that MySQL writes.
+// One at the end would escape the separator or line break.
+func mayBeMySQLs(cell []byte) bool {
+	_, rest, found := bytes.Cut(cell, []byte(`\`))
+	for ; len(rest) > 0; _, rest, _ = bytes.Cut(rest[1:], []byte(`\`)) {
+		if rest[0] != '\\' && rest[0] != '0' {
+			return false
+		}
+	}
+	return found
 }
 
 // mayEscape reports whether the text of a quoted cell, up to a quote or a line's end, has a backslash before another, a 0 or that end.
