@@ -57,3 +57,18 @@ func TestAMoveWorksAfterATableThatTheStandingBackupNamesIsDropped(t *testing.T) 
 		mentions(w, next.Run("get", "orders", "k"), "last")
 	})
 }
+
+func TestNoWiderPointIsAddedBesideAStandingBackup(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		old := newSource(w, "old")
+		old.put("orders", "k", "v")
+		old.put("tmp", "k", "v")
+		old.Run("backup", "--repo", old.url, "--every", "3s", "--exclude", "tmp")
+		for _, wider := range []string{"--tables=*", "--tables=tmp", "--exclude=orders"} {
+			refused(old.Start("backup", "--repo", old.url, wider), w, "--exclude 'tmp'")
+		}
+		old.Run("backup", "--repo", old.url, "--tables", "orders")
+		time.Sleep(10 * time.Second)
+		old.Run("restore", old.url, "--verify-only")
+	})
+}

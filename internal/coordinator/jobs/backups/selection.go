@@ -13,12 +13,12 @@ import (
 )
 
 // One point with tables that a standing backup leaves out has standbys and restores refuse all that job's later points,
-// since they lack those tables. So only a request that names its tables may add such a point.
+// since they lack those tables. So no request may add such a point.
 
-// settleSelection is for a request with no patterns beside a standing backup that has some. In a frozen cluster it is the last
-// point of a move, which a refusal would hold up, so it gets that job's patterns. Otherwise it is refused if it has more tables.
+// settleSelection refuses a request with more tables than the standing backup beside it. But in a frozen cluster, one with no
+// patterns is the last point of a move, which a refusal would hold up, so it gets that job's patterns.
 func (rn *Runner) settleSelection(r *api.BackupRequest) error {
-	if !r.Repository || r.EveryMs > 0 || len(r.Tables)+len(r.Exclude) > 0 {
+	if !r.Repository || r.EveryMs > 0 {
 		return nil
 	}
 	var standing string
@@ -32,7 +32,9 @@ func (rn *Runner) settleSelection(r *api.BackupRequest) error {
 			}
 		}
 	})
-	if moving || len(theirs.Include)+len(theirs.Exclude) == 0 {
+	if len(theirs.Include)+len(theirs.Exclude) == 0 {
+		return nil
+	} else if moving && len(r.Tables)+len(r.Exclude) == 0 {
 		r.Tables, r.Exclude = theirs.Include, theirs.Exclude
 		return nil
 	}
@@ -40,8 +42,12 @@ func (rn *Runner) settleSelection(r *api.BackupRequest) error {
 	if err != nil {
 		return err
 	}
+	wanted, err := backup.Selection{Include: r.Tables, Exclude: r.Exclude}.Matcher()
+	if err != nil {
+		return err
+	}
 	for t := range rn.servingTables() {
-		if !selected(t.Name) {
+		if wanted(t.Name) && !selected(t.Name) {
 			return fmt.Errorf("job %s keeps adding points there without tables such as %s, and after one with them, standbys and restores would refuse its points; "+
 				"repeat the command with%s%s, or back up all tables to another URL", standing, t.Name, asFlags("tables", theirs.Include), asFlags("exclude", theirs.Exclude))
 		}
