@@ -4158,7 +4158,9 @@ type ChangeNodeResponse struct {
 	// Once a drain or removal is complete: what the node's disk still keeps that may be the last copy. Save it before erasing the disk.
 	Keeps string `protobuf:"bytes,645,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// While a drain waits: what holds up the copy of one of the node's shards, if that is known.
-	HeldUpBy      string `protobuf:"bytes,890,opt,name=held_up_by,json=heldUpBy,proto3" json:"held_up_by,omitempty"`
+	HeldUpBy string `protobuf:"bytes,890,opt,name=held_up_by,json=heldUpBy,proto3" json:"held_up_by,omitempty"`
+	// The node has since started on another disk, and is active. Draining or removing that takes a new token.
+	ActiveAgain   bool `protobuf:"varint,891,opt,name=active_again,json=activeAgain,proto3" json:"active_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4240,6 +4242,13 @@ func (x *ChangeNodeResponse) GetHeldUpBy() string {
 		return x.HeldUpBy
 	}
 	return ""
+}
+
+func (x *ChangeNodeResponse) GetActiveAgain() bool {
+	if x != nil {
+		return x.ActiveAgain
+	}
+	return false
 }
 
 type FreezeRequest struct {
@@ -6968,7 +6977,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
-	"\x0fACTION_MAINTAIN\x10\x03\"\xfe\x01\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\xa2\x02\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
 	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
 	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
@@ -6978,7 +6987,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11needed_by_catalog\x18\xba\x04 \x01(\bR\x0fneededByCatalog\x12\x15\n" +
 	"\x05keeps\x18\x85\x05 \x01(\tR\x05keeps\x12\x1d\n" +
 	"\n" +
-	"held_up_by\x18\xfa\x06 \x01(\tR\bheldUpBy\"j\n" +
+	"held_up_by\x18\xfa\x06 \x01(\tR\bheldUpBy\x12\"\n" +
+	"\factive_again\x18\xfb\x06 \x01(\bR\vactiveAgain\"j\n" +
 	"\rFreezeRequest\x12\x1a\n" +
 	"\bunfreeze\x18\x01 \x01(\bR\bunfreeze\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +

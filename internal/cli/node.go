@@ -52,6 +52,8 @@ func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done st
 		}
 		if err != nil {
 			return err
+		} else if reply.ActiveAgain {
+			return fmt.Errorf("%s has meanwhile started on another disk, and is active again; repeat the command if it is still to be %s", printable(name), done)
 		}
 		if reply.Keeps != "" {
 			env.logf("Warning: %s keeps data that may be the last copy (%s). Save what you need before you erase its disk.", printable(name), printable(reply.Keeps))

@@ -24,7 +24,7 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 	}
 	left, draining := l.leftToDrain(r.Name)
 	if !draining || left > 0 {
-		return &api.ChangeNodeResponse{ReplicasLeft: left, HeldUpBy: l.stuckCopyFrom(r.Name)}, nil
+		return &api.ChangeNodeResponse{ReplicasLeft: left, HeldUpBy: l.stuckCopyFrom(r.Name), ActiveAgain: !draining}, nil
 	}
 	var backups []string
 	l.read(func() { backups = l.backups.Needing(l.view, r.Name) })
@@ -39,6 +39,9 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 		err = l.removeDrained(r.Name)
 	}
 	defer l.rlock()()
+	if l.view.Node(r.Name).GetState() == pb.NodeRecord_ACTIVE {
+		return &api.ChangeNodeResponse{ActiveAgain: true}, err
+	}
 	return &api.ChangeNodeResponse{ReplicasLeft: int64(len(relying)), WaitingFor: relying, Keeps: l.view.Keeps(r.Name)}, err
 }
 
