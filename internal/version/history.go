@@ -85,4 +85,6 @@ var introduced = map[protoreflect.FullName]uint32{
 
 	"longshore.v1.ControlJobRequest.from_copy": 7,
 	"longshore.internal.Following.from_copy":   7,
+
+	"longshore.internal.ExchangeLate.absent": 7,
 }

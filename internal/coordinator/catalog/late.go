@@ -37,6 +37,10 @@ func (c *Catalog) exchangeLate(cmd *pb.ExchangeLate) error {
 		return err
 	}
 	postponed, advanced := s.Member(cmd.Postponed), s.Member(cmd.Advanced)
+	if cmd.Absent && s.State == pb.Shard_LOADING && postponed != nil {
+		c.postponeAbsent(s, postponed)
+		return nil
+	}
 	if s.State != pb.Shard_LOADING || postponed == nil || postponed.Late || postponed.Id == s.Leader || !advanced.GetLate() {
 		return fmt.Errorf("exchanging replicas %d and %d of shard %d: %w", cmd.Postponed, cmd.Advanced, s.Id, ErrStale)
 	}
@@ -44,6 +48,16 @@ func (c *Catalog) exchangeLate(cmd *pb.ExchangeLate) error {
 	c.spreadFirstPass(s)
 	c.putShard(s)
 	return nil
+}
+
+// postponeAbsent makes a replica of a loading shard its only late one, whatever the zones of the others.
+func (c *Catalog) postponeAbsent(s *pb.Shard, absent *pb.Replica) {
+	for i, r := range s.Replicas {
+		if r.Late = r == absent; r.Late && s.Leader == r.Id {
+			s.Leader = s.Replicas[(i+1)%len(s.Replicas)].Id
+		}
+	}
+	c.putShard(s)
 }
 
 // canRefill reports whether a replica on a node, in place of old, could begin as the founders of s did: its job runs, and its record

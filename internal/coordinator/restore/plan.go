@@ -22,11 +22,11 @@ const (
 	batchBytes   = 1 << 20
 )
 
-// Nodes describes the usable nodes to the planner, with the room that they have for a request. Of those under
+// Nodes describes the [Takers] to the planner, with the room that they have for a request. Of those under
 // maintenance it takes only one, since they may all be stopped together. It also names the active nodes that it leaves out.
 func Nodes(v *health.View, r *api.RestoreRequest) (_ []plan.Node, absent []string) {
 	absent, maintained := v.Absent(), 0
-	usable := slices.DeleteFunc(v.Usable(), func(n *pb.NodeRecord) bool {
+	usable := slices.DeleteFunc(Takers(v, r), func(n *pb.NodeRecord) bool {
 		if v.Maintenance(n.Name) == 0 {
 			return false
 		}
@@ -47,6 +47,9 @@ func Nodes(v *health.View, r *api.RestoreRequest) (_ []plan.Node, absent []strin
 		nodes[i] = plan.Node{
 			Name: n.Name, Zone: n.Zone, Free: balance.Room(v, n.Name, space.ForJob(r.GetEmergency())),
 			Replicas: h.Replicas, Leaders: h.Leaders, Bytes: h.Bytes, Partners: partners,
+		}
+		if slices.Contains(absent, n.Name) { // it comes last, and its room is not known
+			nodes[i].Free = nodes[0].Free
 		}
 	}
 	return nodes, absent

@@ -150,7 +150,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		return fmt.Sprintf("waiting for one of %d running jobs to finish", health.MaxActive)
 	case notes.Trouble != "":
 		return notes.Trouble
-	case len(usable) < catalog.Copies && v.Informed():
+	case len(usable) < catalog.Copies && v.Informed() && goesOnWithout(v, job) == nil:
 		return fmt.Sprintf("too few nodes: %d are live and %d are needed; away: %s", len(usable), catalog.Copies, units.Some(v.Absent()))
 	}
 	if job.TablesDeferred > 0 && v.Flow(job.Number).Loading == 0 {

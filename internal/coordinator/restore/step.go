@@ -31,11 +31,13 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 		case len(damage) > 0:
 			command = confirm(round(), s, damage)
 		case s.State == pb.Shard_LOADING:
-			command = seal(v, s)
+			if command = postponeAbsent(v, s); command == nil {
+				command = seal(v, s)
+			}
 			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
 				seal.Traffic, counted[s.Job] = proto.CloneOf(v.Flow(s.Job).Traffic), true
 			}
-		case !s.Published && v.Availability(s).Healthy() && !tried[s.UnitID()]:
+		case !s.Published && !tried[s.UnitID()] && mayOpen(v, s):
 			tried[s.UnitID()] = true
 			command = publish(v, s)
 		}
@@ -73,7 +75,7 @@ func waitsForPlan(v *health.View, s *pb.Shard) bool {
 	if job == nil || catalog.Planned(job) {
 		return false
 	} else if s.State != pb.Shard_LOADING {
-		return v.Availability(s).Healthy() && !v.MayPublish(s)
+		return mayOpen(v, s) && !v.MayPublish(s)
 	}
 	// Leaving damaged tables out may delete the shard.
 	return !catalog.MaySeal(job) || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return len(v.Report(s, r).GetDamage()) > 0 })
@@ -86,7 +88,12 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 	var digest []byte
 	// A node that may be stopped at any moment is not counted on.
 	maintained := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return !r.Late && v.Maintenance(r.Node) > 0 })
+	absent := absentReplica(v, s)
 	for _, r := range s.Replicas {
+		if r == absent && r.Late && !maintained {
+			seal.Replicas = append(seal.Replicas, &pb.Replica{Id: r.Id, Incarnation: v.Node(r.Node).Incarnation, Late: true})
+			continue
+		}
 		report := v.Report(s, r)
 		if report == nil || report.Epoch != s.Content.Epoch {
 			continue
@@ -121,13 +128,13 @@ func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
 }
 
-// publish publishes the tables of s, once every shard of their unit serves with all its replicas, and has its copies apart.
+// publish publishes the tables of s, once every shard of their unit may open.
 func publish(v *health.View, s *pb.Shard) *pb.Command {
 	if !v.AllSealed(s) {
 		return nil
 	}
 	unit := v.Unit(s)
-	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Availability(s).Healthy() || v.CopiesShareZone(s) }) {
+	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !mayOpen(v, s) }) {
 		return nil
 	}
 	publish := &pb.Publish{ReportLater: true}

@@ -198,7 +198,7 @@ func (s *submission) admit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reading.Go(func() { revoked, unread = s.readRevocations(ctx, s.r, s.found) }) // which takes as many round trips as the manifest
-	m, nodes, err := s.inspect(ctx, s.r, s.found)
+	m, nodes, err := s.inspect(ctx, forPlacing(s.r, s.standby), s.found)
 	if err != nil {
 		return s.explainNoMatch(ctx, s.r, s.found, err)
 	}
@@ -214,7 +214,7 @@ func (s *submission) admit(ctx context.Context) error {
 		return err
 	}
 	if s.rewinds, err = s.inPlace(); err == nil && !s.rewinds && (!s.r.Follow || !s.r.Replace) {
-		s.awaitRoom(ctx, s.r, m.Split.Shards)
+		s.awaitRoom(ctx, forPlacing(s.r, s.standby), m.Split.Shards)
 	}
 	return err
 }
@@ -305,7 +305,7 @@ func (rn *Runner) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.
 	}
 	p := new(scattered)
 	if job.Rewind == nil {
-		if p, err = rn.scatterAll(r, m.Split.Shards); err != nil {
+		if p, err = rn.scatterAll(forPlacing(r, job.Standby), m.Split.Shards); err != nil {
 			return nil, err
 		}
 	}
@@ -329,7 +329,7 @@ func (rn *Runner) inspect(ctx context.Context, r *api.RestoreRequest, found loca
 		return nil, 0, err
 	}
 	var absent []string
-	rn.Read(func(v *health.View) { nodes, absent = len(v.Usable()), v.Absent() })
+	rn.Read(func(v *health.View) { nodes, absent = len(restore.Takers(v, r)), v.Absent() })
 	if nodes < catalog.Copies {
 		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
 			nodes, catalog.Copies, units.Some(absent))
@@ -344,6 +344,15 @@ func (rn *Runner) inspect(ctx context.Context, r *api.RestoreRequest, found loca
 		rn.closeManifest(m)
 	}
 	return m, nodes, err
+}
+
+// forPlacing returns the request by which a job's shards are placed. Those of a standby's load are placed as the standby's own would be.
+func forPlacing(r *api.RestoreRequest, standby uint64) *api.RestoreRequest {
+	if standby != 0 {
+		r = proto.CloneOf(r)
+		r.Follow = true
+	}
+	return r
 }
 
 // scattered is a placement of shards on the nodes that were usable at the time.
