@@ -46,9 +46,23 @@ func (r *replica) noteHandOver(from uint64) {
 	}
 }
 
-// missesTooLarge reports whether a member lacks an applied entry that its host could not log.
+// crowdedShare is the part of its host's room, one in so many, above which a command may never get in beside other groups' commands.
+const crowdedShare = 8
+
+// noteRefusal starts to time a member that has no room, unless it has got no further since it last said so.
+func (r *replica) noteRefusal(id uint64) {
+	if f := r.leadership.of(id); f.stuckSince.IsZero() || f.stuckAt != f.Match {
+		f.stuckAt, f.stuckSince = f.Match, r.host.env.now()
+	}
+}
+
+// missesTooLarge reports whether a member that has just refused an append lacks an applied entry that its host could not log:
+// one larger than its room, or a large one for which it has long found none.
 func (r *replica) missesTooLarge(id uint64) bool {
-	base, room := r.log.record.BaseIndex, r.roomAt(id)
-	has := min(max(r.leadership.of(id).Match, base), r.log.applied)
+	f, base, room := r.leadership.of(id), r.log.record.BaseIndex, r.roomAt(id)
+	if r.host.env.now().Sub(f.stuckSince) >= r.host.span(withdrawAfter) {
+		room /= crowdedShare
+	}
+	has := min(max(f.Match, base), r.log.applied)
 	return room < MaxCommand && slices.ContainsFunc(r.log.slots[has-base:r.log.applied-base], func(s slot) bool { return int64(s.size) > room })
 }

@@ -123,6 +123,7 @@ func (r *replica) receiveNoRoom(l letter) {
 	if r.mayWithdraw(l.Match) {
 		r.leadership.nudge.rings = 0 // so that it is sent again soon
 	}
+	r.noteRefusal(l.From)
 	if r.full(l.From) && r.describeOffer(l.From).GetDataless() || !r.full(l.From) && r.missesTooLarge(l.From) {
 		r.beginSnapshot(l.From)
 	}

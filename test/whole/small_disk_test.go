@@ -2,11 +2,13 @@ package whole_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -46,4 +48,35 @@ func TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The value would fit the small disk's log by itself, but tiny puts to another shard never leave it alone.
+func TestASmallDiskHoldsUpNoDeleteAfterAValueThatOnlyJustFits(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		const diskSize, free = 400 << 20, 24 << 20
+		c := w.NewCluster("main", 3)
+		url, data := w.Store.Generate("b", gen.Config{Tables: 2, Files: 2, Bytes: 3 << 20, UniformTables: true, UniformFiles: true, Seed: 1})
+		c.Run("restore", url, "--shard-size", "2MiB")
+		shards := listShards(c)
+		if len(shards) != 2 {
+			w.Fatalf("there are %d shards", len(shards))
+		}
+		small := c.Nodes().Where(func(m *whole.Machine) bool { return m.Name != shards[0].Leader && m.Name != shards[1].Leader })[0]
+		small.ResizeDisk(diskSize, 0)
+		time.Sleep(10 * time.Second) // for its reserve to be settled
+		usage, err := small.Disk().GetDiskUsage(small.Data)
+		w.Must(err)
+		small.ResizeDisk(diskSize, diskSize-free-int64(usage.UsedBytes))
+
+		users := c.Client(client.WithTimeout(20 * time.Second))
+		tiny := startTraffic(w, 1, 200*time.Millisecond, func(ctx context.Context, _ int) error {
+			return users.Put(ctx, data.TableName(0), []byte("tiny"), []byte("x"))
+		})
+		defer tiny.stop()
+		time.Sleep(2 * time.Second)
+		w.Must(users.Put(c.Context(), data.TableName(1), []byte("large"), randomBytes(5<<20)))
+		time.Sleep(10 * time.Second)
+		c.Machine(shards[1].Leader).Kill()
+		w.Must(users.Delete(c.Context(), data.TableName(1), []byte("other")))
+	})
 }
