@@ -3,6 +3,7 @@ package balance
 import (
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -23,6 +24,20 @@ func (r *Round) excessPartners(s *pb.Shard, from *pb.Replica, t *Target) (count 
 func (r *Round) hasEnoughPartners(node string) bool { return r.partnerCount(node) >= MaxPartners }
 
 func (r *Round) partnerCount(node string) int { return r.View.PartnerCount(node) + len(r.gained[node]) }
+
+// outOfReach reports whether a node has enough partners, and too few of them are a giver's for any of that one's shards to bring no more.
+func (r *Round) outOfReach(giver, node string) bool {
+	if !r.hasEnoughPartners(node) {
+		return false
+	}
+	shared := 0
+	for partner := range r.View.Status(giver).Partners() {
+		if r.partners(partner, node) {
+			shared++
+		}
+	}
+	return shared < catalog.Copies-1
+}
 
 // Stretched reports whether a node has so many partners that no gain in speed is worth another.
 func (r *Round) Stretched(node string) bool { return r.partnerCount(node) >= 2*MaxPartners }

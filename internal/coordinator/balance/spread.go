@@ -16,7 +16,7 @@ func (c *census) spreadReplicas() {
 		return
 	}
 	required := c.required(replicas)
-	if c.shift(c.wanted(replicas), freely) || c.moving || c.shift(required, toExempt) {
+	if wanted := c.wanted(replicas); c.shift(wanted, amongPartners) || c.shift(wanted, freely) || c.moving || c.shift(required, toExempt) {
 		return
 	}
 	if !c.mayDoubleUp() || c.shift(bounds{most: required.most}, doublingUp) {
@@ -63,10 +63,11 @@ func (c *census) awaitsRecovery() bool {
 type resort int
 
 const (
-	freely      resort = iota // moves that cost neither a zone nor a job's time
-	toExempt                  // moves to nodes that were slow or absent during the job
-	doublingUp                // moves that put two replicas in one zone
-	intoOneZone               // moves that put all three there
+	amongPartners resort = iota // moves that are free, and give no partner to a node that has enough
+	freely                      // moves that cost neither a zone nor a job's time
+	toExempt                    // moves to nodes that were slow or absent during the job
+	doublingUp                  // moves that put two replicas in one zone
+	intoOneZone                 // moves that put all three there
 )
 
 // shift moves replicas until the counts are within b, and reports whether it moved any.
@@ -97,7 +98,7 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 					c.moving = c.moving || c.View.NodeVerdict(to.Name).Is(health.NodeOverdue) // so that no worse move is made instead
 					continue
 				}
-				if c.onlyDoubled(from, to, allowed) && len(c.doubledOn(from)) == 0 {
+				if c.onlyDoubled(from, to, allowed) && len(c.doubledOn(from)) == 0 || allowed == amongPartners && c.outOfReach(from.Name, to.Name) {
 					continue
 				}
 				if e := c.tryToGive(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {
@@ -140,7 +141,7 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 		candidates = slices.Values(c.doubledOn(from))
 	}
 	for e := range candidates {
-		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || allowed == freely && c.keptForLoad(e, from, to) || slices.Contains(except, e) {
+		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || allowed <= freely && c.keptForLoad(e, from, to) || slices.Contains(except, e) {
 			continue
 		}
 		r := replicaOn(e, from)
@@ -149,7 +150,11 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 		if !c.Fits(e.Shard, r, to.Target) || harm > 0 && (allowed < doublingUp || allowed < intoOneZone && clashes == catalog.Copies-1) {
 			continue
 		}
-		if harm = 2 * (catalog.Copies*harm + c.excessPartners(e.Shard, r, to.Target)); e.lead == from {
+		excess := c.excessPartners(e.Shard, r, to.Target)
+		if excess > 0 && allowed == amongPartners {
+			continue
+		}
+		if harm = 2 * (catalog.Copies*harm + excess); e.lead == from {
 			harm++
 		}
 		if best == nil || cmp.Or(harm-bestHarm, cmp.Compare(abs(e.stored-size), abs(best.stored-size))) < 0 {
