@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -49,6 +50,17 @@ func TestANodeThatHasLongBeenCutOffGivesNewLateReplicasUpAtOnce(t *testing.T) {
 	l, j := lateLoader(3)
 	j.silence = time.Minute
 	if got := askers(l, 1, func() {}); len(got) != 3 {
+		t.Errorf("only the replicas %v ask for snapshots", got)
+	}
+}
+
+// The replicas that are not given up have downloads, which ask the store for nothing.
+func TestUrgentReplicasThatCannotBeFilledHoldUpNoOthersWhileTheStoreIsSpared(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{Source: api.Source_SOURCE_PEERS})
+	wantLate(l, slices.Repeat([]pb.Urgency{pb.Urgency_URGENCY_SOON}, 40)...)
+	last := l.replicas[40]
+	j.fetching = []*download{{job: j, replica: last, content: new(content)}}
+	if got := askers(l, 40, func() {}); len(got) < 40 {
 		t.Errorf("only the replicas %v ask for snapshots", got)
 	}
 }

@@ -109,6 +109,13 @@ func (r *replica) sparesBackup() bool {
 	return (r.givenUp || r.job.order.GetCancelled()) && r.urgency() != pb.Urgency_URGENCY_NOW
 }
 
+// leftToSnapshot reports whether a download sends the store no request, since its replica will ask for a snapshot in its turn.
+func (d *download) leftToSnapshot() bool {
+	r := d.replica
+	return r.sealed() && r.job.shares() && r.job.sparesStore() && !r.leads() && r.urgency() != pb.Urgency_URGENCY_NOW &&
+		d.requests == 0 && !(d.wants() && d.resumes())
+}
+
 // listLate adds a replica to the late ones, if it is one.
 func (l *Loader) listLate(r *replica) {
 	if r.sealed() {
@@ -165,7 +172,9 @@ type supply struct {
 func (l *Loader) noteSupply(j *job, now time.Time) {
 	s, bytes := &j.supply, j.storeBytes.Load()+j.peerBytes.Load()
 	// Downloads that the store has not failed wait for the disk, the processor, a rate limit or their turn.
-	heldHere := l.behind.shards > 0 || len(j.fetching) > 0 && j.failures.all.count == 0 && j.cutOff(now) == nil
+	// Those that are left to snapshots wait for none of these.
+	reads := slices.ContainsFunc(j.fetching, func(d *download) bool { return !d.leftToSnapshot() })
+	heldHere := l.behind.shards > 0 || reads && j.failures.all.count == 0 && j.cutOff(now) == nil
 	if bytes != s.bytes || heldHere || s.moved.IsZero() {
 		s.moved, s.bytes = now, bytes
 	}
