@@ -14,6 +14,7 @@ type incomingCopy struct {
 
 func (c incomingCopy) Read(p []byte) (int, error) {
 	n, err := c.body.Read(p[:c.r.n.repairLimit.Step(len(p))])
+	c.r.n.copiedIn.Add(int64(n))
 	if err == nil && !c.r.status().Hurried {
 		err = c.r.n.repairLimit.Wait(c.ctx, int64(n))
 	}

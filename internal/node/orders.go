@@ -122,8 +122,8 @@ func (n *node) Vitals() *pb.Report {
 	return &pb.Report{
 		Cluster: cluster, FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(), Freezes: freezes.count, FreezesUnwitnessed: !freezes.witnessed(),
-		OverloadedShards: n.overloads.shards(),
-		Load:             n.meter.Report(time.Now(), n.loadEdge),
+		OverloadedShards: n.overloads.shards(), CaughtUpBytes: n.copiedIn.Load() + n.host.MissedBytes(),
+		Load: n.meter.Report(time.Now(), n.loadEdge),
 	}
 }
 

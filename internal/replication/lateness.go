@@ -81,6 +81,22 @@ func (r *replica) noteRejection(id uint64, m *raftpb.Message) {
 	}
 }
 
+// countMissed counts the entries of an admitted message that extend the log, and that the group has committed without this member.
+func (r *replica) countMissed(m *raftpb.Message) {
+	last := r.log.last().index
+	if m.GetType() != raftpb.MsgApp || m.GetIndex() > max(last, r.admitted) {
+		return
+	}
+	for _, e := range m.Entries {
+		if e.GetIndex() > last && e.GetIndex() <= m.GetCommit() {
+			r.host.missed.Add(weigh(e.Data))
+		}
+	}
+}
+
+// MissedBytes returns how much its replicas have received of entries that were committed without them, since the host opened.
+func (h *Host) MissedBytes() int64 { return h.missed.Load() }
+
 // costOfWitnesses returns how long a commit has lately taken extra when it went on without a member.
 func (h *Host) costOfWitnesses() time.Duration {
 	return min(max(time.Duration(h.stamps.took.Load()), h.span(leastWitnessing)), h.span(lastMemberWait))

@@ -14,10 +14,11 @@ import (
 // This file finds the nodes that are up but do not get their orders done, whatever the cause.
 //
 // Each node has a debt, which outlasts its restarts. The debt grows while the node is overdue: it owes orders
-// of some kind, and has finished none for much longer than its peers need. It also grows by lapseCost when the
-// node drops its session, or an overdue order is called off. At debtLimit the node is failing, and the cluster
-// works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
-// not theirs, and all but those with late disks or processes start afresh.
+// of some kind, and has finished none for much longer than its peers need, beyond the time that the data which it
+// has received meanwhile explains. It also grows by lapseCost when the node drops its session, or an overdue
+// order is called off. At debtLimit the node is failing, and the cluster works around it until it has behaved for a
+// probation period. If half of the nodes are in debt, the cause is not theirs, and all but those with late disks or
+// processes start afresh.
 //
 // That only steers placement. A failing node still votes and serves, and its reports still count.
 
@@ -71,8 +72,8 @@ const sessionSymptom = "it keeps restarting or losing touch"
 
 // An orderQueue is the orders of one kind that a node owes.
 type orderQueue struct {
-	count int
-	bytes int64
+	count, stuck int
+	bytes        int64
 	// waited is for how long the node has owed any since it last finished one. Calling an order off does not reset it.
 	waited  time.Duration
 	overdue bool
@@ -81,6 +82,9 @@ type orderQueue struct {
 func (q *orderQueue) add(o order, sign int) {
 	q.count += sign
 	q.bytes += int64(sign) * o.bytes
+	if o.stuck {
+		q.stuck += sign
+	}
 }
 
 // An account is one node's record of getting orders done.
@@ -101,7 +105,9 @@ type account struct {
 	slowness slowness
 
 	waiting map[uint64]struct{} // the shards to which it owes an order
-	loaded  int64               // bytes since the last Judge
+	// Since the last Judge, it has loaded so many bytes from backups, and received so many to catch up.
+	loaded, caughtUp int64
+	caughtUpInRun    int64 // as it last reported
 
 	failingSince time.Time     // zero unless it is failing
 	probation    time.Duration // of its last verdict; zero once that is forgiven
@@ -244,16 +250,32 @@ func (v *View) markOverdue(n *Status, step time.Duration, peers yardstick) {
 		if accountable {
 			q.waited += step
 		}
-		if kind == orderLoad { // its progress is reported, and counts
-			q.waited, a.loaded = max(0, q.waited-peers.timeFor(max(0, a.loaded))), 0
-		}
+		q.waited = max(0, q.waited-peers.timeFor(a.progress(kind)))
 		bytes := q.bytes / int64(max(1, q.count)) * int64(min(q.count, parallelOrders))
 		q.overdue = accountable && q.waited > orderRules[kind].allowed+peers.latency+peers.timeFor(bytes)+n.reportDelay+v.Slack()
 	}
+	a.loaded, a.caughtUp = 0, 0
 	if a.syncDelay > peers.syncDelay {
 		a.queues[orderWrite].overdue = true
 	}
 	a.queues[orderBeat].overdue = a.stutter > peers.stutter
+}
+
+// progress returns the bytes that count towards a node's orders of a kind. Catching up takes its link, disk and processors, so
+// it counts towards all. While a copy is stuck it does not, since the same bytes may arrive again and again.
+func (a *account) progress(kind orderKind) (bytes int64) {
+	if kind == orderLoad {
+		bytes = max(0, a.loaded)
+	}
+	if a.queues[orderCopy].stuck == 0 {
+		bytes += a.caughtUp
+	}
+	return bytes
+}
+
+// noteCaughtUp takes in the total of a report. One that has fallen is of a new run.
+func (a *account) noteCaughtUp(total int64) {
+	a.caughtUp, a.caughtUpInRun = a.caughtUp+max(0, total-a.caughtUpInRun), total
 }
 
 // lateItself reports whether the node's own disk or process is late. No other node can be the cause of that.

@@ -30,6 +30,7 @@ type order struct {
 	node    string
 	replica uint64
 	bytes   int64 // that the node may have to read or write before it has anything to report
+	stuck   bool  // it is a copy that keeps failing, or that writes outrun
 }
 
 // waitsFor reports whether a shard is waiting for a replica to carry out an order.
@@ -89,7 +90,7 @@ func (v *View) ordersOf(s *pb.Shard) (orders []order) {
 	}
 	for _, r := range s.GetReplicas() {
 		if kind, bytes, owed := owes(s, r); owed && v.Status(r.Node).present() && !r.Abandoned && !v.Unrecoverable(s, r) {
-			orders = append(orders, order{kind, r.Node, r.Id, bytes})
+			orders = append(orders, order{kind, r.Node, r.Id, bytes, kind == orderCopy && v.copyIsStuck(s, r)})
 		}
 	}
 	return orders
@@ -114,7 +115,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.
 		return orderCommit, s.StoredBytes * parallelOrders, r == leader && v.RepairLimit() == 0
 	case v.Unfilled(s, r) || r.Late && leading.StuckCopies[r.Node] != "" || report.GetState() == pb.ReplicaReport_JOINING || lags(leading, r):
-		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
+		if !v.copyIsStuck(s, r) {
 			bytes = s.StoredBytes
 		}
 		if v.Status(leader.Node).servesMuch() || v.Status(r.Node).servesMuch() {
@@ -138,6 +139,12 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	default:
 		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.NodeVerdict(r.Node).Fit(ToLead) && !v.Unreadable(s, r) && !leading.HandoverQueued
 	}
+}
+
+func (v *View) copyIsStuck(s *pb.Shard, r *pb.Replica) bool {
+	_, leading := v.Leader(s)
+	_, stuck := leading.GetStuckCopies()[r.Node]
+	return stuck
 }
 
 // copyWasGivenUp reports whether s is replacing a replica that never arrived on a node that is present and failing.
