@@ -113,7 +113,7 @@ func (r *replica) sparesBackup() bool {
 func (d *download) leftToSnapshot() bool {
 	r := d.replica
 	return r.sealed() && r.job.shares() && r.job.sparesStore() && !r.leads() && r.urgency() != pb.Urgency_URGENCY_NOW &&
-		d.requests == 0 && !(d.wants() && d.resumes())
+		d.requests == 0 && (!d.wants() || !d.resumes())
 }
 
 // listLate adds a replica to the late ones, if it is one.
