@@ -243,15 +243,12 @@ func chooseTesters(others []*pb.Hello, zone string) []*pb.Hello {
 	return others[:min(len(others), testers)]
 }
 
-// expelIfCutOff ends a session if its node cannot work with the others.
+// expelIfCutOff ends a session if its node cannot work with the others. Where most nodes are heard late, one
+// failed test shows little, so tests must fail for as long as the slack.
 func (l *leader) expelIfCutOff(s *session) {
-	// The time that our own connection takes shows how much to allow the others, on a node that is only busy.
-	began := time.Now()
-	err := l.dialBack(l.ctx, s.hello)
-	if err == nil {
-		ctx, cancel := context.WithTimeout(l.ctx, reachTimeouts.First+busyFactor*time.Since(began))
-		defer cancel()
-		err = l.checkAmongNodes(ctx, s.hello)
+	err := l.checkSession(s)
+	for failed := time.Now(); err != nil && time.Since(failed) < l.slack() && l.ctx.Err() == nil; err = l.checkSession(s) {
+		parallel.Sleep(l.ctx, testerGap)
 	}
 	defer l.rlock()()
 	if err != nil && l.ctx.Err() == nil && l.sessions[s.node] == s {
@@ -259,4 +256,16 @@ func (l *leader) expelIfCutOff(s *session) {
 		l.network.noteHello(s.hello, err)
 		s.end()
 	}
+}
+
+// checkSession fails unless both this leader and the other nodes can work with a session's node.
+func (l *leader) checkSession(s *session) error {
+	// The time that our own connection takes shows how much to allow the others, on a node that is only busy.
+	began := time.Now()
+	if err := l.dialBack(l.ctx, s.hello); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, reachTimeouts.First+busyFactor*time.Since(began))
+	defer cancel()
+	return l.checkAmongNodes(ctx, s.hello)
 }

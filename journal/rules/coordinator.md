@@ -73,6 +73,8 @@ Each rule is followed by the bugs that taught it.
 - **Judge a node by the orders that it gets done.** A verdict for each cause misses the next one. The rule must also end a job when half or all of the nodes are slow.
   - [One live node kept a restore from ever ending](../restore/failing-nodes.md)
   - [One failed handover kept a mended node failing](../bugs/failed-handover-keeps-a-node-failing.md)
+  - [A sound node that caught up was called failing](../bugs/catching-up-node-is-called-failing.md)
+  - [A restore on overloaded machines gave up a sound node](../bugs/starved-node-is-called-cut-off.md)
 - **Give up no zone for counts that are about to change.** Returning, draining and failing nodes skew the mean for a moment.
   - [A shard had two replicas in one zone after that zone's outage](../bugs/balancing-doubles-up-beside-a-drain.md)
   - [A node that failed briefly made shards double up in its zone](../bugs/failing-node-doubles-up.md)

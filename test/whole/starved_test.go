@@ -1,15 +1,16 @@
 package whole_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
@@ -41,7 +42,7 @@ func starve(c *whole.Cluster, machines whole.Machines) (end func()) {
 }
 
 func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
+	whole.RunSeeds(t, 3, func(w *whole.World) {
 		c := w.NewCluster("main", 9)
 		url, data := w.Store.Generate("b", gen.Config{Tables: 18, Files: 72, Bytes: 20 << 20, UniformTables: true, Seed: w.Seed})
 		c.Nodes().Each(func(m *whole.Machine) { m.SetRate(100 << 10) })
@@ -54,12 +55,10 @@ func TestARestoreOnStarvedNodesEndsAndMovesLittle(t *testing.T) {
 		end()
 		time.Sleep(10 * time.Second)
 		c.Holds(data, "")
-		if replicas := 3 * job.Shards; job.Moved > replicas/2 {
+		if replicas := 3 * job.Shards; job.Moved > replicas/10 {
 			w.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves)
-		} else if job.Moved > replicas/10 {
-			knownbug.Expect(w, "A restore on overloaded machines can give up a sound node", "moves for", fmt.Errorf("%d moves for %d replicas: %v", job.Moved, replicas, job.Moves))
 		}
-	})
+	}, 46)
 }
 
 // awaitSuccess returns a job once it has succeeded.
@@ -72,4 +71,24 @@ func awaitSuccess(c *whole.Cluster, id string, limit time.Duration) (job *api.Jo
 		return err
 	})
 	return job
+}
+
+// The other nodes cannot connect to it for a while, which is shorter than the slack that their own lateness gives.
+func TestAStarvedNodeThatMissesOneTestIsNotCalledCutOff(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		c := w.NewCluster("main", 9)
+		c.Run("table", "create", "t")
+		node := c.Nodes()[0]
+		defer starve(c, c.Nodes()[1:])()
+		time.Sleep(40 * time.Second)
+		mend := c.Network.Partition([]*whole.Host{node.Host}, c.Nodes()[1:].Hosts())
+		time.Sleep(20 * time.Second)
+		mend()
+		for _, m := range c.Coordinators() {
+			log, err := os.ReadFile(m.LogFile)
+			if w.Must(err); bytes.Contains(log, []byte("is cut off from the others")) {
+				w.Errorf("%s has given a node up", m)
+			}
+		}
+	})
 }

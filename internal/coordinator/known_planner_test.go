@@ -1,0 +1,19 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+)
+
+// The sixth release cancels every unfinished plan of an earlier planner than its own.
+func TestALeaderOfTheSixthReleaseCanFinishAPlanOfAClusterAtVersion5(t *testing.T) {
+	const sixthReleasesPlanner = 5
+	var err error
+	if planner := restore.Planner(5); planner < sixthReleasesPlanner {
+		err = fmt.Errorf("it cancels the plans of planner %d", planner)
+	}
+	knownbug.Expect(t, "In a cluster at version 5, a coordinator of the sixth release cancels a restore whose plan is being written", "it cancels", err)
+}
