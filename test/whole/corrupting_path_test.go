@@ -1,18 +1,12 @@
 package whole_test
 
 import (
-	"context"
-	"net"
-	"net/url"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -20,22 +14,7 @@ import (
 func TestARestoreGetsRoundAPathThatCorruptsEveryAnswerAndNamesIt(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		backup, data := w.Store.Generate("b", gen.Config{Tables: 4, Files: 12, Bytes: 36 << 20, UniformTables: true, UniformFiles: true, Seed: 1})
-		corrupting := w.NewStore("corrupting", emulator.Config{Latency: 20 * time.Millisecond, Faults: emulator.Faults{Flips: 1, Match: ".sst"}})
-		w.Must(os.CopyFS(corrupting.Dir, os.DirFS(w.Store.Dir)))
-		address := func(store *whole.Store) string {
-			parsed, err := url.Parse(store.URL(""))
-			w.Must(err)
-			return strings.TrimPrefix(parsed.Query().Get("endpoint"), "http://")
-		}
-		sound, bad := address(w.Store), address(corrupting)
-		c := w.NewStoppedCluster("c", 3)
-		c.Nodes()[2].Configure = func(config *process.Config) {
-			dial := config.Dial
-			config.Dial = func(ctx context.Context, network, to string) (net.Conn, error) {
-				return dial(ctx, network, strings.Replace(to, sound, bad, 1))
-			}
-		}
-		startAndFound(c)
+		c, _ := clusterWithOwnPaths(w, 3, corruptingPath, "node-3")
 		setRates(c.Nodes(), 2<<20)
 		c.Run("restore", backup, "--id", "job", "--detach")
 		named := false

@@ -24,6 +24,8 @@ type load struct {
 	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica or read some of one back.
 	gained, gainedFiles int64
 	advanced            bool
+	// discarded is the bytes that it has thrown away, and not yet made up for, since it began to report trouble.
+	discarded int64
 
 	working bool      // it had work at its last report
 	worked  time.Time // when it last reported with work
@@ -79,7 +81,7 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 		if active && measuring && (l.working || l.gained > 0) {
 			l.speed.Add(interval, l.gained)
 			n.account.speed, _ = l.speed.Rate(schedule.Memory)
-			l.worked, working, progressed = v.Now, working || !n.OnlyAwaits(number), progressed || l.gained > 0 || l.advanced
+			l.worked, working, progressed = v.Now, working || !n.OnlyAwaits(number), progressed || l.gained > l.discarded || l.advanced
 			if l.awaited.still += interval; l.gained > 0 || !n.OnlyAwaits(number) {
 				l.awaited.still = 0
 			}
@@ -88,6 +90,10 @@ func (v *View) measure(n *Status, sessionAge time.Duration) {
 			l.speed = schedule.Meter{} // only new work can show what it does now
 		} else {
 			lately = true
+		}
+		l.discarded = max(l.discarded-l.gained, 0)
+		if n.Jobs[number].GetTrouble() == "" {
+			l.discarded = 0
 		}
 		n.account.loaded += l.gained
 		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed() && n.measuredOnce, job.RateLimit, v.RunningCount())

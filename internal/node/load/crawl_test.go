@@ -47,3 +47,20 @@ func TestANodeSparesAStoreThatGetsItNowhere(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatCrawlsSharesDownloadsByItself(t *testing.T) {
+	l, j := lateLoader(2)
+	q := &request{download: &download{job: j, replica: j.queue[0]}}
+	q.touch()
+	l.Config, l.requests, l.longReadBack = newWorld(t).node(1).Config, map[*request]struct{}{q: {}}, 1
+	l.storeInflow = leastRate / 10
+	for at := tickEvery; at < crawlTime+2*time.Second; at += tickEvery {
+		j.storeBytes.Add(1)
+		if l.tickJob(j, tickEvery); j.copiesFromPeers() && at < crawlTime-time.Second {
+			t.Fatalf("it copies after %v", at)
+		}
+	}
+	if !j.copiesFromPeers() {
+		t.Error("it does not copy from its peers")
+	}
+}

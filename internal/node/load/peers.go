@@ -226,7 +226,7 @@ func (l *Loader) watchPeer(d *download, node string) {
 	d.peers = append(d.peers, p)
 	d.watches.Add(1)
 	url := d.peerURL(l.Address(node), watchPath)
-	if d.job.failing(p.began) {
+	if d.job.needsPeers(p.began) {
 		url += "&failing"
 	}
 	l.spawn(func() {

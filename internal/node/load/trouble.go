@@ -73,6 +73,9 @@ func (j *job) failing(now time.Time) bool {
 	return j.inOutage() || j.cutOff(now) != nil
 }
 
+// needsPeers reports whether the store gets this node nowhere, so that it shares downloads whatever the leader has decided.
+func (j *job) needsPeers(now time.Time) bool { return j.failing(now) || j.crawl.lasts() }
+
 // trouble says what has been stopping the job's work, if anything has.
 func (j *job) trouble(now time.Time) string {
 	switch {
