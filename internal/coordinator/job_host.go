@@ -23,7 +23,10 @@ type jobLeader struct{ l *leader }
 // prepareJobs makes the runners of the leader's jobs. They do nothing until they inherit jobs or are given some.
 func (l *leader) prepareJobs() {
 	l.planning = make(chan struct{}, 1)
-	l.host = jobs.Host{Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, MemberCredentials: l.memberCredentials, Lock: l.ownLock()}
+	l.host = jobs.Host{
+		Leader: jobLeader{l}, Config: l.Config, Versions: l.versions, HadKey: l.hadKey, Lock: l.ownLock(),
+		MemberCredentials: l.memberCredentials, CoordinatorVersions: l.coordinatorVersions,
+	}
 	l.backups = backups.NewRunner(l.host)
 	l.restores = restores.NewRunner(l.host, l.backups)
 }

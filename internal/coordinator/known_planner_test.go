@@ -12,7 +12,7 @@ import (
 func TestALeaderOfTheSixthReleaseCanFinishAPlanOfAClusterAtVersion5(t *testing.T) {
 	const sixthReleasesPlanner = 5
 	var err error
-	if planner := restore.Planner(5); planner < sixthReleasesPlanner {
+	if planner := restore.Planner(5, func() []uint32 { return []uint32{7, 7, 7} }); planner < sixthReleasesPlanner {
 		err = fmt.Errorf("it cancels the plans of planner %d", planner)
 	}
 	knownbug.Expect(t, "In a cluster at version 5, a coordinator of the sixth release cancels a restore whose plan is being written", "it cancels", err)

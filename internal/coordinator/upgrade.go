@@ -104,6 +104,17 @@ func (l *leader) askForVersions(ctx context.Context) (all []*api.ProcessVersions
 	return all
 }
 
+// coordinatorVersions implements jobs.Host.CoordinatorVersions.
+func (l *leader) coordinatorVersions(ctx context.Context) (newest []uint32) {
+	for _, m := range l.quorum.Members(ctx) {
+		if m.Live {
+			p := l.askProcessForVersions(ctx, rpc.Member{Name: m.Name, Address: m.Address, Coordinator: true})
+			newest = append(newest, p.Versions.GetNewest())
+		}
+	}
+	return newest
+}
+
 func (l *leader) askProcessForVersions(ctx context.Context, m rpc.Member) *api.ProcessVersions {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()

@@ -28,6 +28,8 @@ type Host struct {
 	HadKey bool
 	// MemberCredentials returns those of some names that the cluster's processes use, and those that one which does not answer may use.
 	MemberCredentials func(context.Context, access.Revoked) (used, doubtful []string)
+	// CoordinatorVersions asks each live coordinator for the newest cluster version that it supports.
+	CoordinatorVersions func(context.Context) []uint32
 	// Lock is this coordinator's.
 	Lock *pb.CoordinatorLock
 }

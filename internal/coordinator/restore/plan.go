@@ -63,10 +63,11 @@ func SplitOptions(r *api.RestoreRequest, nodes int) plan.Options {
 	return plan.Options{ShardSize: r.ShardSize, Nodes: nodes, AllowSmall: r.Policy.GetAllowSmallShards()}
 }
 
-// Planner returns the plan.Version for a new job, which every coordinator of a cluster at the given version can finish.
-func Planner(clusterVersion uint32) uint32 {
+// Planner returns the plan.Version for a new job. At version 5 none suits both earlier releases, so it goes by the newest
+// version of each coordinator. The sixth release comes first, since it cancels another's plan, which the fifth only pauses.
+func Planner(clusterVersion uint32, coordinators func() []uint32) uint32 {
 	const sixthRelease = 6
-	if clusterVersion < sixthRelease {
+	if clusterVersion < sixthRelease && !slices.Contains(coordinators(), sixthRelease) {
 		return plan.FifthReleasesVersion
 	}
 	return plan.Version

@@ -43,7 +43,10 @@ func NewLeader(t testing.TB) *Leader {
 
 // Host returns a host with this leader, and no settings.
 func (l *Leader) Host() jobs.Host {
-	return jobs.Host{Leader: l, MemberCredentials: func(context.Context, access.Revoked) (_, _ []string) { return nil, nil }}
+	return jobs.Host{
+		Leader: l, MemberCredentials: func(context.Context, access.Revoked) (_, _ []string) { return nil, nil },
+		CoordinatorVersions: func(context.Context) []uint32 { return nil },
+	}
 }
 
 // Apply is Propose for commands that must not be refused.
