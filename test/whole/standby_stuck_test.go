@@ -30,6 +30,21 @@ func TestAForcedPromotionGivesUpAPointThatFullDisksCannotTake(t *testing.T) {
 	})
 }
 
+func TestAPromotionThatIsForcedBeforeAPointIsStuckOpensItsTables(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		s, c := follow(w)
+		setRates(c.Nodes(), 4<<20)
+		s.putMany("a", 200, 100<<10, true)
+		s.addPoint()
+		s.Machines().Each((*whole.Machine).Kill)
+		watchJob(c, "standby", time.Minute, func(job *api.Job) bool { return job.Phase == "patch" })
+		c.Nodes().Each(func(m *whole.Machine) { m.FillDisk(97) })
+		forced := c.Start("job", "promote", "standby", "--now", "--force")
+		w.Within(time.Minute, func() error { return c.Start("get", "b", "key", "--timeout", "2s").Err() })
+		_ = forced.Err() // the tables differ from their point
+	})
+}
+
 func TestAStandbyKeepsItsOnlyTableWhileTheSourceHasRenamedIt(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		s, c := newSource(w, "old"), w.NewCluster("new", 3)

@@ -146,20 +146,31 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 		if promote {
 			rn.allowCopy(was, r.FromCopy && !control.FromCopy)
 		}
-		command := stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})
-		if r.Force && rn.cannotFinishPatch(was) { // the first shows that the promotion is allowed, and the last opens the tables
-			giveUp := stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_LosePatch{LosePatch: was.Following.Patch}})
-			if err := rn.Propose(command); err != nil {
-				return nil, err
-			}
-			_ = rn.Propose(giveUp) // it is refused if the patch has been finished meanwhile
-		}
-		return []*pb.Command{command}, nil
+		return []*pb.Command{stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})}, nil
 	})
+	if _, now := rn.Snapshot(job); err == nil && r.Force && catalog.Patching(now) {
+		rn.Go(job.Number, func() { rn.forceOnceStuck(job, now.Following, control) })
+	}
 	if rn.Read(rn.startFollowers); err != nil || !cancel {
 		return err
 	}
 	return rn.Await(ctx, func(v *health.View) bool { return !v.Removing(job) && job.Following.Stage != pb.Following_DISCARDING })
+}
+
+// forceOnceStuck gives up the patch that a forced promotion waits for if it cannot be finished, and repeats the order, which then
+// opens the tables. It does nothing once the patch has ended, or the job has had another order.
+func (rn *Runner) forceOnceStuck(job *pb.JobRecord, ordered *pb.Following, control *api.ControlJobRequest) {
+	var stuck bool
+	err := rn.Await(rn.Context(), func(*health.View) bool {
+		f := job.Following
+		waits := job.State == pb.JobRecord_RUNNING && f.Stage == pb.Following_CATCHING_UP && f.Promotions == ordered.Promotions && f.Patch == ordered.Patch
+		stuck = waits && rn.cannotFinishPatch(job)
+		return stuck || !waits
+	})
+	// The first is refused if the patch has been finished meanwhile.
+	if err == nil && stuck && rn.Propose(stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_LosePatch{LosePatch: ordered.Patch}})) == nil {
+		_ = rn.Propose(stepOf(job, &pb.StepStandby{Step: &pb.StepStandby_Control{Control: control}})) // the job then says why it waits
+	}
 }
 
 // cannotFinishPatch reports whether a standby's committed patch has been held up for long, as by disks that another program has filled.
