@@ -33,7 +33,7 @@ type inflow struct {
 	sender    atomic.Pointer[string] // once the header has been checked
 
 	parts    chan *part
-	received int64 // only Read uses it
+	received int64 // only Read uses it, until done is closed
 
 	mu      sync.Mutex
 	current *part // only Read and end change it
@@ -172,8 +172,9 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, request *http.Request) {
 	}
 	go func() {
 		defer h.running.Done()
-		defer h.inflows.CompareAndDelete(id, f)
 		f.run(caller)
+		// The sender may miss the answer, and would otherwise send it all again.
+		time.AfterFunc(h.span(snapshotSilence), func() { h.inflows.CompareAndDelete(id, f) })
 	}()
 	<-first.ended
 	f.answer(w, first, first.err == nil)
@@ -194,10 +195,14 @@ func (h *Host) serveRest(w http.ResponseWriter, request *http.Request) {
 		defer release()
 		f.answer(w, p, f.add(request.Context(), p))
 	case http.MethodGet:
-		if p.body = nil; f.add(request.Context(), p) {
-			answer(w, errNoSuchInflow, http.StatusNotFound)
-		} else {
+		p.body = nil
+		switch over := f.add(request.Context(), p); {
+		case !over:
 			_, _ = fmt.Fprint(w, p.offset) // the sender asks again
+		case f.outcome == nil:
+			_, _ = fmt.Fprint(w, f.received) // its next request gets the outcome
+		default:
+			answer(w, f.outcome, http.StatusServiceUnavailable)
 		}
 	case http.MethodDelete:
 		f.abandon()

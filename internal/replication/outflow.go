@@ -124,8 +124,8 @@ func (o *outflow) sendInParts(ctx context.Context, fail context.CancelCauseFunc)
 		} else if !o.awaitPeer(ctx, deadline) {
 			return err
 		}
-		h.config.Log.Debug("snapshot interrupted", "to", o.to.node, "error", err)
 		arrived, askErr := o.askOffset(ctx)
+		h.config.Log.Debug("snapshot interrupted", "to", o.to.node, "error", err, "arrived", arrived, "asking", askErr)
 		_, refused := errors.AsType[refusal](askErr)
 		switch {
 		case askErr == nil && arrived > offset:

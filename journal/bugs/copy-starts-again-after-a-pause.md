@@ -22,6 +22,9 @@ A snapshot still belongs to one leadership, so pauses that keep costing a shard 
 **A wrong guess.** The first test left the path open for twice the copy's time, in eight rounds, and still failed: 790 kB of 1,050 had arrived. After each pause, the tests of the three nodes' paths took about 130 kB of the 250 that the link carried in a round.
 The test now goes on pausing until the drain has ended, which it never did before.
 
+**A later fault.** That test failed in about one run of 20. If the path paused just as the last bytes arrived, the answer was lost, the receiver forgot the snapshot, and the sender began it again.
+The receiver now keeps a snapshot's outcome for a minute.
+
 **Cost.** Up to 16 MiB for each snapshot that is being sent. A silent peer pins the sender's files and log for up to a minute. If the sender is killed, the receiver keeps its part for a minute, or until the next leader's first try, which is refused. With an earlier release on either side, a copy starts again as before.
 
 **Tests.** `TestACopyGoesOnAfterEachPauseOfItsPath`, `TestACopyEndsThoughItsPlannedLeaderKeepsPausing`, `TestASnapshotGoesOnAfterItsConnectionBreaks`, `TestASnapshotIsReadAgainFromAnyOffsetThatIsKept`.
