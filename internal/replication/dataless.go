@@ -131,6 +131,26 @@ func (r *replica) outgrowsRoom(command []byte) bool {
 	return len(keys) > 0
 }
 
+// outgrowsNeededLog returns the node of a dataless member that a leader needs, and that is about to refuse a client's command by
+// outgrowsRoom. The command would then wait, and hold up all others. That member's log has at least what spareUpTo keeps.
+func (r *replica) outgrowsNeededLog(command []byte) (node string) {
+	machine, keyed := r.machine.(KeyedMachine)
+	if !keyed || len(command) == 0 || !r.leadsADatalessMember() {
+		return ""
+	}
+	kept := r.log.bytesAfter(min(r.spareUpTo(), r.log.last().index))
+	for _, s := range r.roster().Seats {
+		limit := max(r.roomAt(s.Id), smallBacklog) * 7 / 8 // its room shrinks before the leader hears of that
+		if kept > limit && r.leadership.of(s.Id).dataless && r.describeOffer(s.Id).GetNeeded() {
+			node = s.Node
+		}
+	}
+	if keys, _ := machine.KeysOf(command); len(keys) == 0 {
+		return ""
+	}
+	return node
+}
+
 func (r *replica) leadsADatalessMember() bool {
 	return r.leadership != nil && slices.ContainsFunc(r.roster().Seats, func(s *wire.Seat) bool { return isVoter(s) && r.leadership.of(s.Id).dataless })
 }

@@ -48,6 +48,9 @@ func (r *replica) checkFit(command []byte) error {
 	if r.outgrowsRoom(command) {
 		return &DiskFullError{Nodes: []string{r.host.config.Name}}
 	}
+	if node := r.outgrowsNeededLog(command); node != "" {
+		return &DiskFullError{Nodes: []string{node}}
+	}
 	waiting := max(r.host.proposals.used.Load(), weigh(command))
 	if r.lackRoom(waiting) == nil && !r.host.awaitsCompaction() || !r.host.config.Grows(command) {
 		return nil
