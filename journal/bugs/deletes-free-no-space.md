@@ -12,4 +12,8 @@
   Lifting the cap of 2% would take a fifth of the disk in the test below, and turn away restores that fit.
 - **Still open** on smaller disks. `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` is expected to fail. Two ways were weighed and not built. Punching holes behind a rewrite would work on Linux, but old views and the background check
   still read those blocks, and a wrong offset would destroy the same keys on all three replicas. Deleting a replica to copy it back gives up a sound copy on purpose.
+- **Looked at again,** by reading, and still not built.
+  - A larger reserve does nothing: once it is released the disk is no longer full, and puts take the room first.
+  - Refilling a replica in place, as for damage, needs two other members that can store puts (`othersSuffice`), and here all three disks are full. Without that rule the shard would rest on two full disks.
+  - The safe way is to rewrite a file of over 4% of the disk into small ones while there is room. That helps only if the disk fills slowly, which in this test it does not, and it writes such a restore twice.
 - **Tests.** `TestDeletingEveryKeyMakesRoomOnFullDisks`, `TestDeletesFreeSpaceWithNoFurtherWrites`, `TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk` and `TestARewriteWaitsUntilItCanFinish`.

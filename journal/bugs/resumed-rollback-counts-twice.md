@@ -3,6 +3,7 @@
 **Found by** an independent test.
 
 **How it showed.** After a power cut late in its comparison, a rollback of a range ended with "it was being written too fast", although nobody wrote. Meanwhile it showed 100%.
+The same came with no fault when shards merged during the job, and then after some tables had been changed.
 
 **Cause.** Restarted nodes hold none of the [recorded ranges](../restore/resuming-a-rollback.md), which shows only when a group catches up. Those ranges were compared again,
 but their first writes stayed in the group's files and cost. That doubled the patch, and the expected pause passed `--max-pause`.

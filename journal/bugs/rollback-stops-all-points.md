@@ -13,4 +13,7 @@ Each wait is bounded, and a stuck switch is not waited for, so neither side star
 
 **Cost.** A wave waits for one cut, and at most for 5 s.
 
+**Still seen** on a machine with ten times more runnable threads than cores, with gaps of up to 27 s. In the run that was traced, each cut came within 0.3 s of the last point, so the turns work.
+But storing a point took up to 16 s, and a slow one leaves the next more rolled-back tables to store. Why storing was so slow was not traced.
+
 **Test.** `TestAStandingBackupAddsPointsBesideARollbackOfManyTables`.

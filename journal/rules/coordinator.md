@@ -50,6 +50,8 @@ Each rule is followed by the bugs that taught it.
   - [One unavailable shard kept all the tables of a wave closed](../bugs/lost-shard-keeps-a-wave-closed.md)
   - [A stuck disk kept a failback's promotion from ending](../bugs/stuck-disk-hangs-a-failback.md)
   - [A new leader goes on only from what was recorded after it was staged](../restore/resuming-a-rollback.md)
+  - [A resumed rollback counted its changes twice](../bugs/resumed-rollback-counts-twice.md)
+  - [A standby of three nodes, with one away, took no new table](../bugs/standby-of-three-needs-all-for-a-new-table.md)
 - **"Safe to stop" binds later decisions.** Plans, repair and balancing must all respect it.
   - [A plan placed shards on two nodes that had just been called safe to stop](../bugs/plan-ignores-new-maintenance.md)
   - [Repair deleted a voter while another member had been called safe to stop](../bugs/repair-beside-maintenance.md)
