@@ -21,7 +21,7 @@ No test noticed when a change made a restore slower. The seeded simulations each
 ### Mutexes
 
 A goroutine that waits for a mutex stops the clock, so nothing may sleep while it holds one. An overlay of three entries in Go's runtime lifts that, and costs one more build of everything: about 190 CPU seconds, and 470 with the race detector.
-We expected only slow disks to need it. But a write to a full disk also waits, and three locks of the leader were held across the network; those are now `parallel.QueueLock`. Pebble's own mutexes still stopped 2 of 18 seeds in a stock build, which skips such a test.
+We expected only slow disks to need it. But a write to a full disk also waits, and three locks of the leader were held across the network; those are now `parallel.QueueLock`. Pebble's own mutexes still stopped 2 of 18 seeds in a stock build, which [therefore no longer runs a scenario itself](strict-again.md).
 
 ### What was wrong in the model
 

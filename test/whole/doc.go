@@ -17,5 +17,5 @@
 //
 // A goroutine that waits for a mutex stops the clock, so nothing may sleep under a mutex that another wants. Pebble
 // syncs under its mutexes, so disks can be slow, frozen or full to the last byte only in a build with the flags that slowdisks.sh prints.
-// In a stock build, a test whose clock stops in that way is skipped. A holder that waits for the network takes a parallel.QueueLock.
+// A stock build of the tests makes such a build, and runs its scenarios in that. A holder that waits for the network takes a parallel.QueueLock.
 package whole

@@ -42,9 +42,6 @@ func TestACheckOnSmallDisksOutlivesALeaderThatDiesInMidPlan(t *testing.T) {
 }
 
 func TestLateReplicasAreFilledAfterADiskWasBrieflyFull(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 3)
 		url, data := w.Store.Generate("b", gen.Config{Tables: 1, Files: 24, Bytes: 12 << 20, Seed: w.Seed})

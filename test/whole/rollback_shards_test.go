@@ -83,9 +83,6 @@ func TestARangeIsNotOpenedInAShardWhoseCopiesHaveRottedApart(t *testing.T) {
 }
 
 func TestAPromotionNamesOnlyTheCopyThatHangs(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
 		time.Sleep(10 * time.Second)
@@ -102,9 +99,6 @@ func TestAPromotionNamesOnlyTheCopyThatHangs(t *testing.T) {
 }
 
 func TestARangeWhoseSwitchIsAlwaysCalledOffIsGivenUp(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 3)
 		url, _ := w.Store.Generate("b", gen.Config{Tables: 1, Files: 1, Bytes: 1 << 20, Seed: w.Seed})

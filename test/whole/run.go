@@ -119,26 +119,24 @@ func apart(t *testing.T, flags ...string) string {
 	if *onlyFaults != "" {
 		flags = append(flags, "-faults="+*onlyFaults)
 	}
+	program, err := simulator()
+	if err != nil {
+		t.Fatal(err)
+	}
 	ctx := t.Context()
 	if deadline, ok := t.Deadline(); ok {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-5*time.Second))
 		defer cancel()
 	}
-	child := exec.CommandContext(ctx, os.Args[0], slices.Concat([]string{"-test.v", "-test.run=" + only, "-inside", fmt.Sprint("-keep=", *keep)}, flags)...)
+	child := exec.CommandContext(ctx, program, slices.Concat([]string{"-test.v", "-test.run=" + only, "-inside", fmt.Sprint("-keep=", *keep)}, flags)...)
 	child.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 	raw, err := child.CombinedOutput()
 	output := framing.ReplaceAllString(string(raw), "")
 	switch {
-	case child.ProcessState.ExitCode() == stoppedAtMutex:
-		t.Skip(output)
 	case err != nil:
-		build := ""
-		if SlowDisks {
-			build = "$(../whole/slowdisks.sh) "
-		}
 		dir, _ := os.Getwd() // only for the message
-		t.Fatalf("%v\n%.20000s\nTo replay it: cd %s && go test %s-count 1 -run '%s'", err, output, dir, build, strings.Join(slices.Concat([]string{only}, flags), "' '"))
+		t.Fatalf("%v\n%.20000s\nTo replay it: cd %s && go test -count 1 -run '%s'", err, output, dir, strings.Join(slices.Concat([]string{only}, flags), "' '"))
 	case strings.Contains(string(raw), "--- SKIP: "+t.Name()):
 		t.Skip(output)
 	case !strings.Contains(string(raw), "--- PASS: "+t.Name()):
@@ -184,7 +182,7 @@ func simulate(t *testing.T, seed uint64, scenario func(*World)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)))
 		go watch.inside()
-		defer func() { skipped = t.Skipped() }()
+		t.Cleanup(func() { skipped = t.Skipped() })
 		w := newWorld(t, seed, dir)
 		defer w.end()
 		scenario(w)

@@ -8,9 +8,6 @@ import (
 )
 
 func TestAFailbackIsPromotedBesideAStuckDisk(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.Run(t, func(w *whole.World) {
 		s, c := follow(w)
 		s.Run("freeze")
@@ -30,9 +27,6 @@ func TestAFailbackIsPromotedBesideAStuckDisk(t *testing.T) {
 }
 
 func TestAClusterIsUnfrozenBesideAStuckDisk(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.Run(t, func(w *whole.World) {
 		c := w.NewCluster("main", 6)
 		c.Run("table", "create", "t")

@@ -18,8 +18,6 @@ const (
 	longest = 2 * time.Hour
 	// The clock may stand for so many looks, which are real time apart, while goroutines work.
 	looks, lookPause = 120, 5 * time.Second
-	// stoppedAtMutex is the exit status of a simulation that a stock build cannot carry on.
-	stoppedAtMutex = 77
 )
 
 // A watchdog ends a simulation that would never end, and saves its goroutines' stacks.
@@ -51,9 +49,7 @@ func (d *watchdog) outside(ctx context.Context) {
 		holders := holdsClock.FindAllString(all, -1)
 		working := len(holders) == 0 || slices.ContainsFunc(holders, func(stack string) bool { return !atMutex.MatchString(stack) })
 		if stood++; stood > 1 && !working && !SlowDisks {
-			fmt.Printf("needs the flags of slowdisks.sh, since a wait for a mutex has stopped the clock:\n%.1500s\n", holders[0])
-			_ = os.RemoveAll(d.dir) // only scratch space
-			os.Exit(stoppedAtMutex)
+			d.fail(all, "a wait for a mutex has stopped the clock; only the flags of slowdisks.sh tell that from a deadlock:\n"+holders[0])
 		} else if stood > looks {
 			d.fail(all, "the simulated clock has stopped for these goroutines:\n"+strings.Join(holders, "\n\n"))
 		}
