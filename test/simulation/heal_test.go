@@ -18,7 +18,7 @@ const mostHealedShards = 2000
 // checkHeals ends every simulation: it heals all faults, and demands that every job ends and that no shard is left waiting.
 // Only a shard that is lost may wait, since it needs an operator. Jobs and hidden shards may then wait for it.
 func (w *world) checkHeals() {
-	if w.t.Failed() || w.t.Skipped() || w.catalog.ShardCount() > mostHealedShards {
+	if w.t.Failed() || w.catalog.ShardCount() > mostHealedShards {
 		return
 	}
 	w.heal()

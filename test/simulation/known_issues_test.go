@@ -76,11 +76,8 @@ func TestMostNodesHaveWorkOnceHalfOfAPlansTablesAreWritten(t *testing.T) {
 		sizes[i] = int64(256e6 / math.Pow(float64(i+1), 1.3))
 	}
 	job, commands := w.openUnplanned("a", sizes, &api.RestoreRequest{Id: "a"})
-	for _, command := range commands {
-		if job.TablesWritten > tables/2 && command.GetAddTables() != nil {
-			break
-		}
-		w.must(command)
+	for ; job.TablesWritten <= tables/2 || commands[0].GetAddTables() == nil; commands = commands[1:] {
+		w.must(commands[0])
 	}
 	if job.ShardsWritten == 0 {
 		t.Fatal("no shard is written before the last table")
@@ -90,4 +87,7 @@ func TestMostNodesHaveWorkOnceHalfOfAPlansTablesAreWritten(t *testing.T) {
 		err = fmt.Errorf("%d of %d nodes have nothing to load", len(idle), nodes)
 	}
 	knownbug.Expect(t, "With very many small tables, most nodes idle until a restore's plan is written", "nothing to load", err)
+	for _, command := range commands {
+		w.must(command)
+	}
 }

@@ -18,7 +18,7 @@ const Variable = "LONGSHORE_SHOW_KNOWN_BUGS"
 
 // Expect judges err, the result of a check that the known issue with the given title makes fail.
 //
-//   - If err matches the regular expression symptom, the test ends as skipped.
+//   - If err matches the regular expression symptom, the test goes on, and ends as skipped unless the rest fails.
 //   - If err is any other error, the test fails.
 //   - If err is nil, the test goes on, since some bugs show only now and then.
 //
@@ -38,7 +38,7 @@ func Expect(t testing.TB, title, symptom string, err error) {
 	case !regexp.MustCompile(symptom).MatchString(err.Error()):
 		t.Fatalf("%v\nThis is not the known bug %q, whose error matches %q.", err, title, symptom)
 	default:
-		t.Skipf("known bug %q: %.2000s", title, err)
+		t.Cleanup(func() { t.Skipf("known bug %q: %.2000s", title, err) })
 	}
 }
 

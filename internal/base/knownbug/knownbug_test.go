@@ -14,11 +14,13 @@ import (
 type recorder struct {
 	testing.TB
 	outcome string
+	atEnd   func()
 }
 
 func (r *recorder) Fatal(...any)          { r.outcome = "fails" }
 func (r *recorder) Fatalf(string, ...any) { r.outcome = "fails" }
 func (r *recorder) Skipf(string, ...any)  { r.outcome = "is skipped" }
+func (r *recorder) Cleanup(atEnd func())  { r.atEnd = atEnd }
 
 // Logf keeps the made-up bugs out of CI's list of those that did not show.
 func (*recorder) Logf(string, ...any) {}
@@ -47,8 +49,11 @@ func TestOnlyTheKnownSymptomIsExcused(t *testing.T) {
 		{"A fixed bug", "", nil, "fails"},
 	} {
 		t.Setenv(Variable, c.show)
-		test := &recorder{TB: t, outcome: "goes on"}
-		if Expect(test, c.title, "timed out", c.err); test.outcome != c.want {
+		test := &recorder{TB: t, outcome: "goes on", atEnd: func() {}}
+		if Expect(test, c.title, "timed out", c.err); test.outcome == "is skipped" {
+			t.Errorf("with %+v, the rest of the test is left out", c)
+		}
+		if test.atEnd(); test.outcome != c.want {
 			t.Errorf("with %+v, the test %s", c, test.outcome)
 		}
 	}

@@ -169,7 +169,9 @@ func TestASpanIsRefilledBesideDamageThatStays(t *testing.T) {
 	check(t, lease.Release())
 	again, err := lease.engine.Claim(lease.Span())
 	knownbug.Expect(t, "A replica is not copied back beside a damaged block that another shard must keep", "damaged beside it", err)
-	expect(t, again, contents{})
+	if err == nil {
+		expect(t, again, contents{})
+	}
 	if _, err := scanAll(lease.engine.leases.overlapping(keys.TableSpan(2))[0]); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the neighbour's unreadable keys have vanished: %v", err)
 	}
