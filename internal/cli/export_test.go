@@ -50,6 +50,15 @@ func TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed(t *testing.T) {
 		cluster := routetest.Start(t, map[string]*routetest.Table{
 			"a": {ID: 1, State: "ready", Pairs: map[string]string{"1": "", "2": "", "3": "", "4": ""}},
 		})
+		// A scan reads ahead, so its second page must wait until the table has been dropped.
+		cluster.With(func(s *routetest.State) {
+			s.Before = func(_ int, request any) error {
+				if scan, ok := request.(*api.ScanRequest); ok && len(scan.Start) > 0 && s.Tables["a"] != nil {
+					return api.NotLeader("")
+				}
+				return nil
+			}
+		})
 		var printed, stderr bytes.Buffer
 		out := writerFunc(func(p []byte) (int, error) {
 			cluster.With(func(s *routetest.State) { delete(s.Tables, "a") })

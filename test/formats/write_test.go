@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cli/importer"
@@ -133,7 +135,7 @@ func (c *cluster) fill(full bool) contents {
 		want.JobSets = append(want.JobSets, c.addJobs(now, "late"))
 	}
 	c.addRecords(want.Records, "uncheckpointed")
-	c.addLongEntry()
+	c.must(c.addLongEntry())
 	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: slices.Sorted(maps.Keys(now)), Plaintext: true})
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true, Plaintext: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
@@ -237,20 +239,23 @@ func (c *cluster) change(model tables, action api.ChangeTableRequest_Action, nam
 // forceCheckpoint lengthens the catalog's log until it is replaced.
 func (c *cluster) forceCheckpoint() {
 	c.until("every coordinator has a checkpoint", func() bool {
+		var entries errgroup.Group // one at a time, they take minutes on a busy machine
 		for range 100 {
-			c.addLongEntry()
+			entries.Go(c.addLongEntry)
 		}
+		c.must(entries.Wait())
 		return !slices.ContainsFunc(coordinators, func(name string) bool { return len(c.files(c.dir, name, engine.CheckpointDir, "*")) == 0 })
 	})
 }
 
 // addLongEntry logs a change that is refused, and is stored compressed.
-func (c *cluster) addLongEntry() {
+func (c *cluster) addLongEntry() error {
 	name := strings.Repeat("x", backup.MaxTableName)
 	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_RENAME, Name: name, NewName: name}
 	if _, err := c.admin.ChangeTable(c.ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {
-		c.Fatalf("renaming no table gave %v", err)
+		return fmt.Errorf("renaming no table gave %w", err)
 	}
+	return nil
 }
 
 // files returns the bytes of all the files that a pattern matches.
