@@ -69,6 +69,21 @@ func TestAFrozenShardServesAgainThoughALeaderLacksTheOtherShard(t *testing.T) {
 	}
 }
 
+// awaitRefusal waits until a shard has refused its order to absorb another.
+func (c *cluster) awaitRefusal(left uint64) {
+	c.Helper()
+	c.await("the left shard reports its refusal", func() (refused bool) {
+		for _, reports := range c.reports {
+			if reports[left].GetDoneGen() == c.shards[left].Gen {
+				c.Error("the merge is reported as done")
+				return true
+			}
+			refused = refused || reports[left].GetRefusedGen() == c.shards[left].Gen
+		}
+		return refused
+	})
+}
+
 // The catalog had committed the merge, but went down before any node heard.
 func TestAMergeThatTheShardsHaveCalledOffIsNotCarriedOutLater(t *testing.T) {
 	c := freezeWithoutCatalog(t)
@@ -79,16 +94,7 @@ func TestAMergeThatTheShardsHaveCalledOffIsNotCarriedOutLater(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		c.start(name)
 	}
-	c.await("the left shard reports its refusal", func() (refused bool) {
-		for _, reports := range c.reports {
-			if reports[1].GetDoneGen() == c.shards[1].Gen {
-				t.Error("the merge is reported as done")
-				return true
-			}
-			refused = refused || reports[1].GetRefusedGen() == c.shards[1].Gen
-		}
-		return refused
-	})
+	c.awaitRefusal(1)
 	c.order(1, func(s *pb.Shard) { s.Absorb = nil })
 	c.order(2, func(s *pb.Shard) { s.Freeze = nil })
 	c.settle(1)

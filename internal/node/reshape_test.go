@@ -56,10 +56,13 @@ func TestSplitsAndMergesUnderLoad(t *testing.T) {
 		}
 	})
 
-	const limit = time.Minute // this catalog cannot follow a merge that the nodes have called off
+	const limit = time.Minute // for the merges that must succeed, also on starved cores
 	random := rand.New(rand.NewPCG(1, 2))
 	for right := uint64(2); right < 12; right++ {
 		c.split(1, keys.Encode(1, fmt.Appendf(nil, "k%02d", 1+random.IntN(pairs-1))), right)
+		if right%5 == 0 {
+			c.missMerge(1, right)
+		}
 		c.freezeWithLimit(1, right, limit)
 		if right%3 == 0 {
 			c.order(right, func(s *pb.Shard) { s.Freeze = nil })
@@ -70,6 +73,23 @@ func TestSplitsAndMergesUnderLoad(t *testing.T) {
 		c.absorb(1, right)
 	}
 	c.agree(1, pairs)
+}
+
+// missMerge orders a merge of two shards of table t1 only after they have called it off, and then gives it up as a catalog does.
+func (c *cluster) missMerge(left, right uint64) {
+	c.Helper()
+	c.freeze(left, right)
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
+	defer cancel()
+	if _, err := c.router.Get(ctx, &api.GetRequest{Table: "t1", Key: c.shards[right].Start[keys.PrefixLen:]}); err != nil {
+		c.Fatalf("shard %d does not serve again: %v", right, err)
+	}
+	c.orderAbsorb(left, right)
+	c.awaitRefusal(left)
+	c.order(left, func(s *pb.Shard) { s.Absorb = nil })
+	c.order(right, func(s *pb.Shard) { s.Freeze = nil })
+	c.settle(left)
+	c.settle(right)
 }
 
 func TestALeaderFindsTheMiddleAndReportsFreshSizes(t *testing.T) {

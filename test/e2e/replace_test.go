@@ -132,6 +132,37 @@ func (o *operator) checkOneMoment(record []sighting) {
 func TestGroupsAreReplacedAtOneMomentUnderFaults(t *testing.T) {
 	o := newOperator(t)
 	o.up(4)
+	o.replaceUnderFaults(func(...string) { o.up(4) })
+}
+
+// Every other process runs the new program, so leaders and followers of both releases meet.
+func TestGroupsAreReplacedUnderFaultsInAHalfDoneUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, release := range map[string]string{"fifth": fifthRelease, "sixth": sixthRelease} {
+		t.Run(name, func(t *testing.T) {
+			o := newOperator(t)
+			old, programs := o.withRelease(release), map[string]string{}
+			old.up(4)
+			for i, p := range o.processes().Processes() {
+				if programs[p.Name] = old.program; i%2 == 0 {
+					programs[p.Name] = binary
+					old.roll(binary, p.Name)
+				}
+			}
+			o.replaceUnderFaults(func(names ...string) {
+				for name, program := range programs {
+					if len(names) == 0 || slices.Contains(names, name) {
+						o.restartWith(program, name)
+					}
+				}
+			})
+		})
+	}
+}
+
+// replaceUnderFaults replaces groups of tables beside clients, and kills processes meanwhile. restart starts
+// the named processes again, or all if none is named.
+func (o *operator) replaceUnderFaults(restart func(names ...string)) {
 	tables := generation(0).names()
 	o.restore(o.importData("b0", generation(0), "--file-size", "256KiB").url, "--shard-size", "1MiB")
 	stop := o.recordRequests(tables)
@@ -150,7 +181,7 @@ func TestGroupsAreReplacedAtOneMomentUnderFaults(t *testing.T) {
 			names := victims()
 			o.awaitJob(id, func(j job) bool { return j.BytesDone > 0 })
 			o.kill(names...)
-			o.up(4)
+			restart(names...)
 		}
 		o.wait(id)
 	}
@@ -159,7 +190,7 @@ func TestGroupsAreReplacedAtOneMomentUnderFaults(t *testing.T) {
 	o.checkOneMoment(record)
 	for n := range prefixes {
 		if !slices.ContainsFunc(record, func(s sighting) bool { return s.key != "" && s.generation == n }) {
-			t.Errorf("none of %d requests wrote to generation %d", len(record), n)
+			o.Errorf("none of %d requests wrote to generation %d", len(record), n)
 		}
 	}
 	o.run("verify")

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // replace submits a job that replaces the tables of job "a".
@@ -56,13 +57,21 @@ func (w *world) shake() {
 	w.checkCatalog()
 }
 
-func TestReplacingUnderFaults(t *testing.T) {
+func TestReplacingUnderFaults(t *testing.T) { replaceUnderFaults(t, version.Newest) }
+
+func TestReplacingUnderFaultsDuringAnUpgrade(t *testing.T) {
+	for v := version.Oldest; v < version.Newest; v++ {
+		t.Run(fmt.Sprint("version=", v), func(t *testing.T) { replaceUnderFaults(t, v) })
+	}
+}
+
+func replaceUnderFaults(t *testing.T, clusterVersion uint32) {
 	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			const tables = 60
-			w := newWorld(t, seed, 4+int(seed%4), 1)
+			w := newWorldAt(t, clusterVersion, seed, 4+int(seed%4), 1)
 			w.groupSize, w.readyCopies = 3, 1+uint32(seed%3)
 			w.finish(w.submit("a", w.heavyTail(tables, 40<<20)))
 			job := w.replace(w.heavyTail(tables, 40<<20), []string{"", "old/"}[w.rng.IntN(2)])

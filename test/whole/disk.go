@@ -120,12 +120,16 @@ func (m *Machine) ReplaceDisk(image string) {
 	m.rebooted.Store(true)
 	err := os.RemoveAll(m.Data)
 	if image != "" {
+		m.rolledBack.Store(true)
 		err = errors.Join(err, os.CopyFS(m.Data, os.DirFS(image)))
 	}
 	if err != nil {
 		m.cluster.Errorf("replace the disk of %s: %v", m, err)
 	}
 }
+
+// WasRolledBack reports whether the machine has ever been given a snapshot of a disk.
+func (m *Machine) WasRolledBack() bool { return m.rolledBack.Load() }
 
 // Excuse lets the process log the damage that a cause explains, from now on. Any other damage fails the test.
 func (m *Machine) Excuse(cause damage.Cause) { m.cluster.excuses.Add(m.LogFile, cause) }

@@ -25,9 +25,7 @@ import (
 // A fold comes round every 60 points, so the second fifth of the points is the first that is steady.
 func TestAStandbysCostsStayFlat(t *testing.T) {
 	points, _ := strconv.ParseInt(os.Getenv("LONGSHORE_POINTS"), 10, 64)
-	if points == 0 {
-		t.Skip("it takes minutes; set LONGSHORE_POINTS=1000")
-	}
+	points = max(points, 5*60)
 	whole.Run(t, func(w *whole.World) {
 		s, c := newStanding(w, 3, gen.Config{Tables: 4, Files: 24, Bytes: 12 << 20, Seed: 1, UniformTables: true}, "5s"), w.NewCluster("new", 3)
 		c.Run("restore", s.url, "--follow", "--id", "standby", "--shard-size", "1MiB")
@@ -35,11 +33,16 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 		var fifths []work
 		for range 5 {
 			traffic, store, end, cost := w.Network.Traffic(), w.Store.Stats(), s.job().Points+points/5, work{}
-			for ; s.job().Points < end; time.Sleep(5 * time.Second) {
+			for looks := 1.0; s.job().Points < end; looks++ {
 				for i := range 20 {
 					scribes[i%4].scatter()
 				}
-				cost["most seconds behind"] = max(cost["most seconds behind"], time.Since(time.UnixMilli(standbyOf(c).AsOfUnixMs)).Seconds())
+				behind := time.Since(time.UnixMilli(standbyOf(c).AsOfUnixMs))
+				if behind > 15*time.Second && len(fifths) > 0 {
+					w.Errorf("the standby is %v behind", behind)
+				}
+				cost["mean seconds behind"] += (behind.Seconds() - cost["mean seconds behind"]) / looks
+				time.Sleep(5 * time.Second)
 			}
 			cost["messages"], cost["store requests"] = float64(w.Network.Traffic().Messages-traffic.Messages), float64(w.Store.Stats().Requests-store.Requests)
 			cost["network bytes"], cost["store bytes"] = float64(w.Network.Traffic().Bytes-traffic.Bytes), float64(w.Store.Stats().Bytes-store.Bytes)

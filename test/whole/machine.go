@@ -39,8 +39,9 @@ type Machine struct {
 	// Context, if set, is the root of the contexts of each start.
 	Context context.Context
 
-	cluster  *Cluster
-	rebooted atomic.Bool // or given another disk
+	cluster    *Cluster
+	rebooted   atomic.Bool // or given another disk
+	rolledBack atomic.Bool
 
 	mu           sync.Mutex
 	changed      sync.Cond

@@ -151,21 +151,52 @@ func TestHotTenantsAreSpreadAndMergedOnceTheyCool(t *testing.T) {
 func TestHotTenantsAreSpreadThroughFaults(t *testing.T) {
 	whole.RunSeeds(t, 2, func(w *whole.World) {
 		c := newTenants(w)
-		requests := c.use(hotTenants)
+		requests, checkNewKeys := c.use(hotTenants), c.addKeys()
 		time.Sleep(5 * time.Second)
 		c.Inflict(20*time.Second, whole.Faults...)
 		w.Within(10*time.Minute, func() error {
 			time.Sleep(5 * time.Second)
-			// A disk that is rolled back to before a split may save its copy, which only an operator deletes.
 			status, err := c.Admin.Status(w.Context(), new(api.StatusRequest))
-			if err != nil || slices.ContainsFunc(status.Problems, func(p *api.Problem) bool { return p.NeedsOperator && p.Kind != "data_kept" }) {
+			if err != nil || slices.ContainsFunc(status.Problems, c.isNeedless) {
 				return errors.Join(err, fmt.Errorf("the problems are %v", status.GetProblems()))
 			}
 			return c.checkSpread()
 		})
 		_ = requests.end() // faults may fail requests
+		checkNewKeys()
 		c.Holds(c.data, "")
 	})
+}
+
+// isNeedless reports whether a problem asks for an operator without cause. A disk that is rolled back to before
+// a split may save its copy, which only an operator deletes.
+func (c tenants) isNeedless(p *api.Problem) bool {
+	keptOnOldDisks := p.Kind == "data_kept" && !slices.ContainsFunc(p.Subjects, func(name string) bool { return !c.Machine(name).WasRolledBack() })
+	return p.NeedsOperator && !keptOnOldDisks
+}
+
+// addKeys keeps adding keys to the hot tables, where a lost write would otherwise not show. check stops that,
+// fails unless every confirmed key is there, and deletes them all.
+func (c tenants) addKeys() (check func()) {
+	var confirmed []bool
+	place := func(n int) (table string, key []byte) {
+		return c.data.TableName(n % hotTenants * (c.data.Tables / hotTenants)), fmt.Append(nil, "new ", n)
+	}
+	writes := startTraffic(c.World, 1, 200*time.Millisecond, func(ctx context.Context, _ int) error {
+		table, key := place(len(confirmed))
+		confirmed = append(confirmed, c.client.Put(ctx, table, key, key) == nil)
+		return nil
+	})
+	return func() {
+		c.Must(writes.end())
+		for n, wanted := range confirmed {
+			table, key := place(n)
+			if value, err := c.client.Get(c.Context(), table, key); wanted && !bytes.Equal(value, key) {
+				c.Errorf("the confirmed key %q of %s has %q: %v", key, table, value, err)
+			}
+			c.Must(c.client.Delete(c.Context(), table, key))
+		}
+	}
 }
 
 func TestABulkLoadAndUniformRequestsMoveNothing(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -157,8 +158,24 @@ func checkShape(shape rig.Shape) error {
 	return errors.Join(shape.CheckCompact(tablesPerSmallShard), shape.CheckBalanced())
 }
 
-// checkBoundsAtSuccess checks P4 and P5 just after a promotion. They are promised for its moment, and a split or merge that
-// ends between that and the look changes the counts. So if one has ended since the last look before it, the balancer gets a moment.
+// watchShape waits for the standby's job to end, and returns the last shape that is known to be from before that.
+func (m *Move) watchShape(ctx context.Context, before rig.Shape) rig.Shape {
+	for parallel.Sleep(ctx, 10*time.Millisecond) {
+		shape, _ := rig.ShapeOf(ctx, m.new.admin) // an empty one excuses nothing
+		job, err := m.new.admin.GetJob(ctx, &api.GetJobRequest{Id: standbyID})
+		if err != nil {
+			continue
+		} else if job.Ended() {
+			break
+		}
+		before = shape
+		m.resumeIfAsked(ctx, job)
+	}
+	return before
+}
+
+// checkBoundsAtSuccess checks P4 and P5 just after a promotion. They are promised for its moment, and a split or merge that ends
+// between that and the look changes the counts. Only then does the shape from just before count, and the balancer gets a moment.
 func (m *Move) checkBoundsAtSuccess(ctx context.Context, job *api.Job, before rig.Shape) error {
 	after, err := rig.ShapeOf(ctx, m.new.admin)
 	if err != nil {
@@ -167,6 +184,8 @@ func (m *Move) checkBoundsAtSuccess(ctx context.Context, job *api.Job, before ri
 	reshaped := len(before.Shards) > 0 && !slices.EqualFunc(before.Shards, after.Shards, func(a, b *api.Shard) bool { return a.Id == b.Id })
 	if err := checkShape(after); err == nil || !reshaped || job.PastBounds != "" {
 		return err
+	} else if earlier := checkShape(before); earlier != nil {
+		return fmt.Errorf("%w; and just before: %w", err, earlier)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

@@ -394,22 +394,20 @@ func (m *Move) promote(ctx context.Context, now, calm bool) error {
 	defer cancel()
 	m.promoting.Store(true)
 	var before rig.Shape // the last that was seen before the success
-	look := func() {
-		if calm {
-			before, _ = rig.ShapeOf(step, m.new.admin) // an empty one excuses nothing
-		}
+	if calm {
+		before, _ = rig.ShapeOf(step, m.new.admin) // an empty one excuses nothing
 	}
-	look()
 	r := &api.ControlJobRequest{Id: standbyID, Action: api.ControlJobRequest_ACTION_PROMOTE, Now: now, Token: rand.Uint64()}
 	r.FromCopy = m.new.Store != m.old.Store // each may have its own view of the store
 	m.Record.Addf(history.Note, "promote, now %v", now)
 	if err := workload.RetryCommand(step, &r.Token, func() error { _, err := m.new.admin.ControlJob(step, r); return err }); err != nil {
 		return fmt.Errorf("promote: %w", err)
 	}
+	if calm {
+		before = m.watchShape(step, before)
+	}
 	job, err := m.new.await(step, standbyID, func(job *api.Job) bool {
-		if m.resumeIfAsked(step, job); !succeeded(job) {
-			look()
-		}
+		m.resumeIfAsked(step, job)
 		return succeeded(job)
 	})
 	if err != nil {
