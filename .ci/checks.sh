@@ -26,6 +26,9 @@ tests_with() {
     sort -u | paste -s -d '|' -
 }
 
+# tests_in FILE... prints a pattern for the names of the tests in some files.
+tests_in() { sed -n 's/^func \(Test[^(]*\).*/^\1$/p' "$@" | paste -s -d '|' -; }
+
 # simulated matches the tests of replication that run in its simulation, and so in one goroutine.
 simulated=$(tests_with internal/replication '[*]world|simulate[(]|runSeeds')
 
@@ -35,7 +38,7 @@ simulated_e2e=$(tests_with test/e2e 'simulate[(]|withEachSetting')
 # concurrent_e2e matches the tests of test/e2e that run a node, or clients in several goroutines, inside the
 # test's own program. In the others, the race detector would only watch data being made and compared.
 concurrent_e2e=$(tests_with test/e2e \
-  'upCramped|restoreAsOneDiskFills|keepBusy|failNoRequest|recordRequests|newHistory|catalogHistory|errgroup|WaitGroup')
+  'upCramped|restoreAsOneDiskFills|keepBusy|failNoRequest|recordRequests|replaceUnderFaults|newHistory|catalogHistory|errgroup|WaitGroup')
 
 # measuring_e2e matches the tests of test/e2e that measure memory.
 measuring_e2e='StaysNearTheBudget|StayWithinASmall'
@@ -103,6 +106,12 @@ check_races() {
 # check_raced_seeds does that for one seed of each test with random faults.
 check_raced_seeds() { test_with_slow_disks -race ./test/whole -run 'Faults$/^1$'; }
 
+# check_raced_switches does that for the main tests of standbys and rollbacks.
+check_raced_switches() {
+  switches=$(tests_in test/whole/{standby,standby_stuck,promotion,failback,rollback,rollback_holders,rollback_progress}_test.go)
+  test_with_slow_disks -race ./test/whole -parallel 8 -skip 'Faults$' -run "$switches"
+}
+
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
   go list -export -test -deps "${race[@]}" ./... >/dev/null
@@ -141,9 +150,14 @@ check_concurrent() {
 check_servers() { GOFLAGS="$(go env GOFLAGS) $race_flags" go_test -timeout 30m ./test/e2e -run "$faults_e2e" -parallel $(((cores + 7) / 8)); }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
-# It also runs the tests that measure memory, and four of the engine, which cannot run under the race detector.
+# It also runs the tests that measure memory, and those of each file that is not built under the race detector.
 check_large() {
   go_test ./internal/lab/chaos -run '^TestLarge$' -large
-  go_test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing|IsMeasuredInPieces|HoldsFewCopies'
+  for file in $(git grep -l '^//go:build !race' -- '*_test.go'); do
+    go_test "./${file%/*}" -run "$(tests_in "$file")"
+  done
   go_test ./test/e2e -parallel 1 -run "$measuring_e2e"
 }
+
+# check_trials holds real processes to the promised times beside a broken path and a frozen disk, so it has no race detector.
+check_trials() { go_test ./internal/lab/chaos -run '^TestTrials$/^(broken_path|frozen_disk)$' -trials; }
