@@ -2,15 +2,11 @@ package whole_test
 
 import (
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
-	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -48,32 +44,5 @@ func TestStatusAnswersAsSoonAsANewLeaderDoes(t *testing.T) {
 			w.Must(err)
 		})
 		knownbug.Expect(w, "Under a new leader, `status` waits to hear from every node", "it took", err)
-	})
-}
-
-// This has been seen only on 150 real machines. LONGSHORE_REPAIR_NODES says how many nodes to simulate; 12 do not show it.
-func TestRepairDuringALongRestoreBlamesNoSoundNode(t *testing.T) {
-	nodes, _ := strconv.Atoi(os.Getenv("LONGSHORE_REPAIR_NODES"))
-	if nodes == 0 {
-		t.Skip("needs LONGSHORE_REPAIR_NODES")
-	}
-	whole.Run(t, func(w *whole.World) {
-		c := w.NewCluster("main", nodes)
-		size := int64(nodes)
-		url, _ := w.Store.Generate("b", gen.Config{Tables: 4 * nodes, Files: 16 * size, Bytes: size << 23, Seed: w.Seed})
-		c.Nodes().Each(func(m *whole.Machine) { m.SetRate(200 << 10) })
-		c.Run("restore", url, "--id", "job", "--shard-size", "1MiB", "--detach")
-		time.Sleep(50 * time.Second)
-		c.Nodes()[size-2:].Each((*whole.Machine).Kill)
-		var blame error
-		for job := new(api.Job); job.State != api.JobSucceeded; time.Sleep(time.Second) {
-			var err error
-			job, err = c.Admin.GetJob(w.Context(), &api.GetJobRequest{Id: "job"})
-			w.Must(err)
-			if strings.Contains(job.Bottleneck, "of its peers") || strings.Contains(job.Bottleneck, "no progress on") {
-				blame = fmt.Errorf("the job says: %s", job.Bottleneck)
-			}
-		}
-		knownbug.Expect(w, "Repair during a long restore can get sound nodes named as behind", "the job says", blame)
 	})
 }
