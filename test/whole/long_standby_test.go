@@ -33,16 +33,19 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 		var fifths []work
 		for range 5 {
 			traffic, store, end, cost := w.Network.Traffic(), w.Store.Stats(), s.job().Points+points/5, work{}
-			for looks := 1.0; s.job().Points < end; looks++ {
+			for looks := 0.0; s.job().Points < end; {
 				for i := range 20 {
 					scribes[i%4].scatter()
 				}
-				behind := time.Since(time.UnixMilli(standbyOf(c).AsOfUnixMs))
-				if behind > 15*time.Second && len(fifths) > 0 {
-					w.Errorf("the standby is %v behind", behind)
+				for range 5 { // one look would always meet a point at the same age
+					behind := time.Since(time.UnixMilli(standbyOf(c).AsOfUnixMs))
+					if behind > 15*time.Second && len(fifths) > 0 {
+						w.Errorf("the standby is %v behind", behind)
+					}
+					looks++
+					cost["mean seconds behind"] += (behind.Seconds() - cost["mean seconds behind"]) / looks
+					time.Sleep(time.Second)
 				}
-				cost["mean seconds behind"] += (behind.Seconds() - cost["mean seconds behind"]) / looks
-				time.Sleep(5 * time.Second)
 			}
 			cost["messages"], cost["store requests"] = float64(w.Network.Traffic().Messages-traffic.Messages), float64(w.Store.Stats().Requests-store.Requests)
 			cost["network bytes"], cost["store bytes"] = float64(w.Network.Traffic().Bytes-traffic.Bytes), float64(w.Store.Stats().Bytes-store.Bytes)
