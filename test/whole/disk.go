@@ -43,7 +43,7 @@ func (m *Machine) FreezeDisk() (thaw func()) {
 
 func (m *Machine) slowDown(change func()) {
 	if !SlowDisks {
-		panic("slow disks need the flags of slowdisks.sh: skip this test unless whole.SlowDisks is set")
+		panic("slow disks need the flags of slowdisks.sh, which -inside does not add")
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
