@@ -32,3 +32,4 @@ which the job copies several times during each pause.
 - The record holds 4 MiB, or about 30,000 ranges. Any others are compared again.
 - It needs cluster version 7. A switch in doubt, a patch that did not fit, and eight attempts in a row without progress begin a new patch.
 - A standby's comparison is not recorded, and neither is the reading of shards that follows a rollback's.
+  A new leader compares a standby's point again, which loses only time. The same design would fit, but a standby also checks its tables' totals and read-back sum over the whole round, so those would need recording too.
