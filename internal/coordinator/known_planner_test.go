@@ -15,5 +15,5 @@ func TestALeaderOfTheSixthReleaseCanFinishAPlanOfAClusterAtVersion5(t *testing.T
 	if planner := restore.Planner(5, func() []uint32 { return []uint32{7, 7, 7} }); planner < sixthReleasesPlanner {
 		err = fmt.Errorf("it cancels the plans of planner %d", planner)
 	}
-	knownbug.Expect(t, "In a cluster at version 5, a coordinator of the sixth release cancels a restore whose plan is being written", "it cancels", err)
+	knownbug.Expect(t, "At version 5, going back to the sixth release cancels a restore whose plan is being written", "it cancels", err)
 }
