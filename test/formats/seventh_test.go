@@ -48,6 +48,8 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 		// The commands from here on are only read.
 		{Kind: &pb.Command_StepBackup{StepBackup: &pb.StepBackup{Mended: true, Step: &pb.StepBackup_Commit_{Commit: &pb.StepBackup_Commit{Origin: "a"}}}}},
 		{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{NodesBehind: []string{"node-1"}}}},
+		{Kind: &pb.Command_NoteRot{NoteRot: &pb.NoteRot{Job: restore, Urls: []string{urlOf("main")}}}},
+		{Kind: &pb.Command_ExchangeLate{ExchangeLate: &pb.ExchangeLate{Postponed: 1, Advanced: 2, Absent: true}}},
 		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_NoteProgress{NoteProgress: encoded}}}},
 		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_OpenGroups{
 			OpenGroups: &pb.StepRewind_Groups{Tables: []uint64{1}, Groups: 1, Writes: 2, WriteBytes: 3},
