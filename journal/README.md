@@ -80,6 +80,9 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Late requests](restore/late-requests.md)
 - [Every unfinished shard has a reason, and every simulation ends healed](restore/what-a-shard-waits-for.md)
 - [What a repository can prove](restore/what-a-repository-proves.md)
+- [Room and memory for patches](restore/room-for-patches.md)
+- [A rollback goes on under a new leader](restore/resuming-a-rollback.md)
+- [Three faults that a store's answers cannot settle](restore/what-no-store-can-show.md)
 - [Finding every object without lengthening a move](restore/searching-ahead-of-a-freeze.md)
 - [A rollback reads every pair, and skips only downloads](restore/rollback-reads-everything.md)
 

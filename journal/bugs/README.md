@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The advice for one lost shard deleted the writes in a table's other shards](advice-drops-sound-shards.md)
 - [The advice for getting one dropped table back replaced all the others](advice-replaces-every-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](advised-recovery-revives-dropped-table.md)
+- [One node's slow path to the store holds up a restore's end (open)](always-slow-path-holds-a-restore.md)
 - [A catalog that went on from an old snapshot admitted the later history's nodes](another-history-is-admitted.md)
 - [A restore attached to another point's job](another-point-attaches.md)
 - [Many archived or denied files held up other tables](archived-files-hold-up-other-tables.md)
@@ -50,7 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a slow link, `load` wrote nothing, and with `--repeat-unknown` never ended](bulk-calls-on-a-slow-link.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
 - [A burst of table changes ended with `outcome unknown` on a healthy cluster](burst-of-table-changes-ends-unknown.md)
-- [Large puts can still fill a very small volume (open)](burst-outruns-compactions.md)
+- [Puts filled a follower's small volume, and outran compactions](burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget](bursts-of-large-values.md)
 - [A busy volume hid a frozen one](busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](cached-routes-need-the-catalog.md)
@@ -61,7 +62,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup that was cancelled while its share was away left its objects](cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](catalog-dry-run-checks-nothing.md)
 - [An empty catalog was founded with only coordinators as its keepers](catalog-founded-without-nodes.md)
+- [After `recover --catalog`, backups stopped, and the command did not say so](catalog-recovery-stops-backups.md)
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
+- [A sound node that caught up was called failing](catching-up-node-is-called-failing.md)
 - [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
 - [The background check could not see damage under the system's cache](check-reads-the-page-cache.md)
@@ -80,6 +83,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cloned or woken process voted with an old disk](clones-vote.md)
 - [A copy or prune that overlapped a take-over went on by the old history](commands-overtaken-by-a-take-over.md)
 - [A backup or a drain waited behind hundreds of restores](commands-queue-behind-restores.md)
+- [One leader's broken path to the store stopped rollbacks, standbys and `diff`](comparison-needs-every-leaders-path.md)
 - [A conditional write hashed other writes' large values while its Raft group waited](conditions-hash-in-the-raft-round.md)
 - [Conditions were tested outside the budget, and under the shard's lock](conditions-outside-the-budget.md)
 - [A large cluster on starved machines never started](connection-storm.md)
@@ -88,13 +92,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a forced recovery without nodes, the coordinators alone were a quorum](coordinators-alone-were-a-quorum.md)
 - [A cluster on snapshots of its disks added stale points](copied-disks-add-stale-points.md)
 - [A copy succeeded with half a backup on each side of an unmount](copy-across-an-unmount.md)
+- [A copy that could not keep up with the writes waited in silence](copy-cannot-keep-up.md)
+- [`backups copy` never ended beside a standing backup that pruned](copy-chases-a-pruning-source.md)
 - [A copy did not pass a take-over on](copy-does-not-pass-a-take-over-on.md)
 - [A copy ignored `--take-over` where the destination was ahead](copy-ignores-its-take-over.md)
 - [A copy succeeded without any whole point](copy-misses-the-whole-point.md)
 - [Copies in both directions spread a lost cluster's points](copy-mixes-two-clusters.md)
 - [A copy to an Azure prefix with a backslash never ended](copy-never-sees-its-hold.md)
 - [A copy succeeded onto rotten objects](copy-passes-a-rotten-destination.md)
+- [A copy started again after each pause of its path](copy-starts-again-after-a-pause.md)
 - [A copy with `--take-over` replaced nothing](copy-took-nothing-over.md)
+- [One node whose path to the store corrupted data kept a restore from ending](corrupting-path-stalls-a-restore.md)
 - [A crash in a snapshot's install cost a copy, and one lost disk then lost the shard](crash-in-an-install-costs-a-copy.md)
 - [A crash during start-up emptied an intact disk](crash-in-start-up.md)
 - [Credentials were not renewed after the clock had jumped past their expiry](credentials-after-a-clock-jump.md)
@@ -122,6 +130,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Deletes of large values took a node past its memory](deletes-read-outside-the-budget.md)
 - [Without the right to list, a denied file failed its table](denial-without-the-right-to-list.md)
 - [Coordinators that their clones had deposed listed the old tables](deposed-coordinators-list-tables.md)
+- [A standing backup to an S3 directory bucket stopped after 63 points](directory-bucket-stops-a-standing-backup.md)
 - [A key could change by itself after a rollback was discarded](discarded-switch-goes-on-writing.md)
 - [After a discarded rollback, points and comparisons missed what it had written](discarded-switch-spoils-the-next-point.md)
 - [A disk from before a merge counted as no copy](disk-from-before-a-merge.md)
@@ -130,6 +139,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore just after a node was added could succeed with a shard doubled up](doubled-up-after-a-node-was-added.md)
 - [A shard that was down failed or held up the keys of other shards](down-shard-fails-other-keys.md)
 - [While some shards were down, a Go client stopped reading healthy tables](down-shards-starve-recovered-ones.md)
+- [A slow download was moved between nodes for ever](download-counted-twice.md)
 - [`node drain` misjudged nodes that had no session](drain-misjudges-absent-nodes.md)
 - [A drop stopped a shard's reads when `log/` was on a full volume](drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](drop-misses-a-full-disk.md)
@@ -138,11 +148,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [For a moment after a rebuild, a dropped table was listed as ready](dropped-table-listed-after-a-rebuild.md)
 - [Dropping tables during a backup filled every disk](drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](earlier-rebuild-beats-a-later-one.md)
+- [A forced promotion waited for ever if it came early](early-forced-promotion-waits.md)
 - [A backup whose folder was emptied gave advice that could not work](emptied-backup-folder.md)
 - [In mid-upgrade, two emptied nodes of three stop the catalog, and were called away](emptied-keepers-are-called-away.md)
+- [A drained node stayed drained on an empty folder](emptied-node-stays-drained.md)
 - [A mirror that lagged won over a copy with no point yet](empty-copy-lets-a-mirror-win.md)
 - [An empty internal request crashed a node](empty-cut-request.md)
+- [An empty node was filled from all over a large cluster](empty-node-becomes-everyones-partner.md)
 - [A rebuilt catalog lost the empty tables that it had never heard of](empty-table-left-no-trace.md)
+- [A shard's empty tables were listed in one message](empty-tables-in-one-message.md)
 - [Ended jobs kept their whole lists of tables](ended-jobs-keep-their-lists.md)
 - [A restore that ended while its share was away kept its hold](ended-restore-keeps-its-hold.md)
 - [A backup that added no point made half a copy pass for whole](entry-forgets-an-unfinished-copy.md)
@@ -165,6 +179,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`export` failed over a slow link if tiny tables came first](export-slow-link-after-tiny-tables.md)
 - [`export --from-disk` gave the table that used to have a name](export-under-an-outdated-name.md)
 - [An export passed without a table that it was asked for](export-unmatched-glob.md)
+- [An export passed with other lines in place of lost ones](export-with-other-lines.md)
 - [After a failback, a lagging copy counts as another history](failback-counts-as-another-history.md)
 - [After a failed read in a drop, a replica could keep the dropped table's data](failed-drop-keeps-the-data.md)
 - [A failed `restore --emergency` could not be resumed](failed-emergency-cannot-resume.md)
@@ -184,6 +199,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [First tries kept a starved client from recovering](first-tries-starve-a-client.md)
 - [An empty variable turned a dry run into a real replacement](flag-taken-as-a-value.md)
 - [One wrong bit in a listing hid a recovery point](flipped-listing-hides-a-point.md)
+- [A forced promotion waited for a patch that could not be finished](forced-promotion-waits-for-full-disks.md)
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
 - [A client replaced its forgotten connections one at a time](forgotten-connections-found-in-turn.md)
@@ -194,9 +210,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replaced cluster owned a copy that lagged](former-owner-owns-a-lagging-copy.md)
 - [A former owner added points where no term showed its successor](former-owner-without-terms.md)
 - [`up` founded an empty cluster beside data that had been set aside](founded-beside-data-set-aside.md)
+- [A new cluster waited for its third coordinator, and did not say so](founding-hides-the-absent-coordinator.md)
 - [Sound nodes logged a read of a deleted pack as corruption](freed-pack-logged-as-corruption.md)
+- [`freeze` stopped writes although no last backup could be made](freeze-beside-a-failing-backup.md)
 - [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](freeze-outlasts-a-missing-neighbour.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](freeze-outlasts-the-catalog.md)
+- [`freeze` stayed refused after its cause was mended](freeze-stays-refused.md)
 - [A drop on a frozen volume stalled a cut for 30 s](frozen-drop-stalls-a-cut.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](frozen-leader-disk.md)
 - [One full disk and one crashed node stopped a shard's deletes and drops](full-disk-and-crash-stop-deletes.md)
@@ -205,10 +224,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full follower refused a large put for good](full-follower-refuses-a-put.md)
 - [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
 - [A standing backup went back to rotten files after a full point](full-point-is-not-followed.md)
-- [A full replica cannot always go on with the log alone](full-replica-cannot-always-go-on.md)
+- [A full replica could not always go on with the log alone](full-replica-cannot-always-go-on.md)
 - [A point from the future expired the others](future-point-expires-the-rest.md)
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
-- [Three gaps in recovering from kept copies (open)](gaps-in-recovering-kept-copies.md)
+- [Recoveries cost copies that were later or sounder than the chosen one](gaps-in-recovering-kept-copies.md)
 - [Four gaps in the fixes that remember take-overs](gaps-in-remembered-take-overs.md)
 - [Borrowed records, and a rename that spanned the upgrade, lacked the guard against old disks](gaps-in-the-guard-against-old-disks.md)
 - [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
@@ -217,7 +236,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
 - [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
 - [Half-finished copies of fourth-release repositories lost track of missing points](half-copies-without-a-history.md)
+- [A command whose terminal closed left its hold behind](hangup-leaves-a-hold.md)
 - [`backups history` missed a change that had been undone](history-misses-an-undone-change.md)
+- [A store that denies reads of absent objects got a restore refused](history-probe-refuses-a-restore.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
 - [A backup whose uploads hung was called healthy whenever its piece moved](hung-backup-looks-healthy.md)
@@ -252,7 +273,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A copy that lagged left a point of the history set aside](lagging-copy-leaves-a-point-aside.md)
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
+- [One large batch got a node's other deletes refused](large-batch-refuses-other-deletes.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)
+- [Values of 16 MiB got nodes of 512 MiB killed (in part)](large-values-on-small-nodes.md)
 - [A burst of large writes took more memory the busier the machine was](large-writes-outrun-flushes.md)
 - [A shard's size could miss its last write for good](last-write-not-measured.md)
 - [A deleted misdated point stayed in a copy that came after its date](late-copy-keeps-a-misdated-point.md)
@@ -262,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)
+- [After a disk was briefly full, late replicas were never filled](late-replica-never-asked-again.md)
 - [Sound nodes gave late replicas up to snapshots while the backup was readable](late-replicas-given-up-needlessly.md)
 - [Late replicas waited for a store that had all but stopped](late-replicas-wait-for-a-crawling-store.md)
 - [A start before a separate data volume was mounted set a sound disk aside](late-volume.md)
@@ -288,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore did not notice a lost list of revocations](lost-list-of-revocations.md)
 - [A lost marker came back with another key](lost-marker-gets-another-key.md)
 - [A job counted a table whose shard was lost between its publishing and its report](lost-shard-counts-as-restored.md)
+- [One unavailable shard kept all the tables of a rollback's wave closed](lost-shard-keeps-a-wave-closed.md)
 - [A restore counted damaged and discarded shards as done](lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](maintain-counted-on-a-frozen-disk.md)
 - [`node maintain` counted on a disk that had frozen seconds before](maintain-trusts-an-old-disk-report.md)
@@ -299,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A merge with a new table's shard undid `--shard-size`](merge-raises-the-split-size.md)
 - [A shard stayed unconfirmed beside a table that it had merged across](merged-shard-after-a-missed-rebuild.md)
 - [A merge that was slow to settle was reported as an outage](merged-shard-called-unavailable.md)
+- [A restore with a mirror hid the rot that it passed over](mirror-hides-rot.md)
 - [Another copy undid `backups copy --take-over`](mirror-undoes-a-take-over.md)
 - [A deleted future point hid roots that had no entry](misdated-point-hides-a-stray-root.md)
 - [A deleted misdated point came back once its date had passed](misdated-point-returns-after-its-date.md)
@@ -349,6 +375,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One client could hold a node's whole budget](one-client-holds-the-budget.md)
 - [One returning coordinator disbanded the group that served](one-coordinator-disbands-its-group.md)
 - [With few shards a node, one full disk paused a restore](one-full-disk-pauses-restore.md)
+- [One full disk anywhere refused a rollback](one-full-disk-refuses-a-rollback.md)
+- [A patch was committed without its holders, or waited for the wrong one](one-holder-keeps-a-rollback-closed.md)
 - [After one listing with millions of patterns, no client could look a table up](one-listing-locks-out-clients.md)
 - [A file that only one node lacked failed its table](one-nodes-view-fails-table.md)
 - [One slow node kept a backup from taking its cut](one-slow-path-stops-all-points.md)
@@ -367,8 +395,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A plain restore took a partial point that lacked a dropped table](partial-point-after-a-drop.md)
 - [An empty cluster replaced partial points](partial-points-had-no-owner.md)
 - [A pasted signature entered the catalog and the logs](pasted-signature-is-stored.md)
+- [A patch never ended on slow links, with no fault at all](patch-never-ends-on-slow-links.md)
 - [Servers refused the echo that tests a path for resets](path-test-echo-refused.md)
-- [A path that resets each connection after 1 MB is not relayed](path-that-resets-after-a-megabyte.md)
+- [A path that cut each connection after 1 MB, or silenced it, was not relayed](path-that-resets-after-a-megabyte.md)
 - [A path that ends each connection after 60 kB was not relayed](path-that-resets-is-not-relayed.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](paused-client-holds-every-call.md)
 - [While any job was unfinished, an earlier release's empty tables got no trace](paused-job-leaves-tables-untraced.md)
@@ -380,10 +409,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A plan placed shards on two nodes that had just been called safe to stop](plan-ignores-new-maintenance.md)
 - [A backup's printed time restored the backup before it](printed-time-gives-the-point-before.md)
 - [A URL that one command printed was refused by another](printed-url-is-refused.md)
+- [A promotion's guards lapsed after 1,000 jobs](promotion-is-forgotten.md)
+- [`job promote --now` with an old standby's id exited with 0 in a frozen cluster](promotion-repeats-in-a-frozen-cluster.md)
 - [A prune across a remount deleted every file](prune-across-a-remount.md)
 - [A prune freed nothing on a full share](prune-cannot-free-a-full-share.md)
 - [A prune replaced a sound point by a damaged one](prune-keeps-a-damaged-point.md)
 - [A prune stopped standing and paused backups to a folder](prune-removes-a-jobs-proof.md)
+- [`backups prune` never ended beside a standing backup that pruned](prune-starves-beside-a-standing-prune.md)
 - [A prune deleted every sound point for one that had borrowed rotten files](prune-trusts-a-borrowed-file.md)
 - [A listing that ended early cost kept points their files](prune-trusts-a-short-listing.md)
 - [Under a retention policy, a prune deleted points but never their objects](prune-under-retention.md)
@@ -460,12 +492,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repeated `--replace` ran again once its table had been dropped and restored plainly](replacement-repeated-after-a-plain-restore.md)
 - [A replacement that was repeated at another URL erased writes](replacement-repeated-at-a-copy.md)
 - [A table that was being replaced showed nowhere once its old table was dropped](replacement-without-a-name.md)
+- [A planned move trusted a replica under the same URL](replica-under-the-same-url.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
 - [`shard_short_of_copy` flickered, and a job's progress dipped after a failover](reports-arrive-in-any-order.md)
 - [A joiner that had just loaded reported no bytes](loaded-joiner-reports-no-bytes.md)
 - [Shards that served were listed as unavailable after a very large restart](reports-wait-behind-decisions.md)
 - [Many clients' large puts took a leader past its memory](requests-arrive-before-the-budget.md)
 - [Requests took more memory than was counted for them](requests-cost-more-than-was-counted.md)
+- [A shard waited for ever for the late replica that could not read the store](rescuer-is-never-changed.md)
 - [A backup that started again failed because of a newer restore](restarted-backup-fails-on-a-restore.md)
 - [Starting a crashed leader again stopped the reads that its followers were serving](restarted-leader-stops-follower-reads.md)
 - [A restarted witness was found late, so a crash 2 s after it could make shards wait for a lost zone](restarted-witness-found-late.md)
@@ -476,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore waited behind routine measurements](restore-waits-for-routine-measurements.md)
 - [A prune deleted the point of a restore that had no hold](restore-without-a-hold.md)
 - [Restores were admitted far past a small data volume](restores-overcommit-data-volume.md)
+- [A resumed rollback counted its changes twice, and cancelled itself](resumed-rollback-counts-twice.md)
 - [Retries kept an outage going after its cause had gone](retry-storm.md)
 - [Shards never settled after two nodes had returned to their own disks](returned-disks-never-settle.md)
 - [A node that caught up filled its own disk to the last byte](returning-node-fills-its-disk.md)
@@ -485,6 +520,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Revoked credentials without a name could give themselves another](revoked-certificate-renames-itself.md)
 - [Revoking two coordinators stopped the catalog, and nothing said why](revoked-coordinators-look-absent.md)
 - [A revoked operator forced a recovery of the catalog](revoked-operator-forces-a-recovery.md)
+- [Rewritten small tables outgrew their plan, and rewrites of huge values a node's memory](rewrites-outgrow-the-plan.md)
+- [A rollback of many tables filled the disks, and gave up half way](rollback-fills-the-disks.md)
+- [A rollback kept every differing key in a node's memory](rollback-keeps-keys-in-memory.md)
+- [A rollback compared everything again under a new leader](rollback-starts-again.md)
+- [A rollback of many tables kept a standing backup from adding points](rollback-stops-all-points.md)
 - [Rot in a large value stalled its readers for minutes](rot-in-a-large-value.md)
 - [`verify` passed a replica that served a wrong value from its cache](verify-passes-a-bad-cached-block.md)
 - [Rot on followers outlasted a rollback in place](rot-outlasts-a-rollback.md)
@@ -514,11 +554,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's silent path to the store paused a backup, and `status` did not name it](silent-path-to-the-store.md)
 - [A store that was silent to one node held up each point for 42 s](silent-store-stalls-later-points.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](silent-witnesses-listed-again.md)
+- [After a restart, `status` called a returned node's old data the last copy](sleeping-shards-alarm-over-a-returned-node.md)
 - [A restore hung on a shard whose appointed leader never began](sleeping-under-a-leader-that-never-began.md)
 - [A few paused or slow clients held up a node's large requests](slow-clients-keep-their-room.md)
 - [A lost cluster went on beside its replacement's slow first point](slow-first-point-stops-nobody.md)
 - [A key did not serve for 15 s behind a leader with slow syncs](slow-leader-keeps-writing.md)
 - [A slow leader's writes waited for its node's attaches, and a client waited on after it was replaced](slow-leader-waits-for-attaches.md)
+- [Over slow links, a committed patch did not get to its end](slow-links-restart-a-file.md)
+- [Over slow links, a patch was never staged](slow-links-stop-staging.md)
 - [Requests were given up while their bytes were still moving](slow-links.md)
 - [A listing that took over 24 s to arrive counted as a stall](slow-listing-counts-as-a-stall.md)
 - [A slow backup that was cut under a fast clock displaced newer points](slow-misdated-point.md)
@@ -531,6 +574,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that missed a split deleted the right half's last copy](snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot erased, unsaved, a copy whose shard the fourth release had recovered and merged](snapshot-erases-a-merged-copy.md)
 - [A snapshot on a forgotten connection waited for ever](snapshot-on-a-dead-connection.md)
+- [Two late replicas that could not be filled kept the others from asking for snapshots](spared-store-blocks-late-replicas.md)
 - [A shard that split at a restored file's last key could never be copied](split-at-a-files-last-key.md)
 - [After a missed split, `recover --shard` left two halves waiting for each other](split-halves-wait-for-each-other.md)
 - [Clients that kept shards splitting kept every restore from ending](splits-starve-every-job.md)
@@ -542,9 +586,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A moment's silence hid why the store refused a restore](stall-hid-denial.md)
 - [Two disks that took no writes, and one dead node, stopped reads](stalled-witnesses-stop-reads.md)
 - [A stamp from before a repair disproved a sound disk](stamp-outlives-repair.md)
+- [A standby filled its disks with half a point](standby-fills-its-disks.md)
+- [A standby of three nodes, with one away, applied no point that had a new table](standby-of-three-needs-all-for-a-new-table.md)
+- [A standby silenced the critical alert for a dead cluster](standby-silences-the-leader-alert.md)
+- [A standby that could not delete its holds stopped all pruning](standby-stops-all-pruning.md)
+- [A standby whose only table was renamed paused with the wrong advice](standby-without-a-selected-table.md)
+- [A standby's hold stuck at its mirror](standbys-hold-sticks-at-its-mirror.md)
+- [A restore on overloaded machines gave up a sound node](starved-node-is-called-cut-off.md)
 - [`status` listed nothing while a dead replica still counted in its shard's majority](status-clears-before-a-repair-ends.md)
 - [`status` hid a failed backup](status-hides-a-failed-backup.md)
 - [With a coordinator and three witnesses down, `status` did not name them](status-hides-absent-witnesses.md)
+- [`status` said that nothing was wrong after a standing backup or a standby was cancelled](status-hides-cancelled-protection.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](status-missed-outcomes.md)
 - [`status` missed a stalled backup](status-misses-a-stalled-backup.md)
 - [`status` listed shards that waited for witnesses as serving](status-says-waiting-shards-serve.md)
@@ -561,10 +613,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A store that sent no Content-Length could not be read](store-without-length.md)
 - [A coordinator whose disk was stuck never heard of a revocation](stuck-coordinator-misses-revocations.md)
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
+- [A stuck disk kept a failback's promotion from ending](stuck-disk-hangs-a-failback.md)
 - [Sixteen stuck late replicas held up all others](stuck-late-replicas.md)
+- [A leader's stuck disk kept a rollback's table closed for 30 s](stuck-leader-holds-a-patch.md)
 - [Two stuck writes held up a node's other large writes](stuck-writes-keep-their-room.md)
 - [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
 - [A restore succeeded on sizes that were no longer true](success-on-stale-sizes.md)
+- [A restore succeeded past the balance bound beside drains, or just before a split](success-past-the-bound-beside-drains-and-splits.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
 - [Followers served no reads if their disks stalled without warning and the leader then failed](sudden-stall-stops-follower-reads.md)
 - [`recover --shard` broke a last copy whose log held an unapplied split](survivor-breaks-at-a-logged-split.md)
@@ -605,11 +660,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Copies and backups went beneath an unmounted share](empty-folder-is-a-mount-point.md)
 - [The operator's backup key was ignored](ignored-backup-key.md)
 - [`up` started nothing on a full disk](up-on-a-full-disk.md)
+- [An upgrade from the fifth release cancelled a restore whose plan was being written](upgrade-cancels-a-restore.md)
 - [A replacement stayed invisible after an upgrade](upgrade-leaves-a-table-unnamed.md)
 - [A rolling upgrade shut every process out, if the fifth release had revoked `shared-node`](upgrade-shuts-every-process-out.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](upgrade-with-packs-unmounted.md)
-- [A node that could read the store but not upload was not named, and could pause a backup (partly open)](upload-path-not-named.md)
+- [A node that could read the store but not upload was not named, and could pause a backup](upload-path-not-named.md)
+- [Uploads signed a header that Google's S3 interface changes](uploads-sign-accept-encoding.md)
+- [`verify` failed a shard with "not the leader"](verify-asks-one-replica.md)
 - [`--verify-only` passed a backup that was already broken](verify-counts-earlier-reads.md)
+- [A `--verify-only` job deadlocked if the leader changed during its plan](verify-only-deadlocks.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](verify-silent-beside-an-unlisted-job.md)
 - [`verify` waited 15 s for each shard that a drop had removed](verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](verify-waits-for-each-shard.md)
@@ -617,12 +676,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A slow copy or backup delays freeing the space of dropped writes (open)](views-keep-dropped-writes.md)
 - [With the coordinators down, a client that had outlived a table's replacement could lose access to it](void-signature-kept.md)
 - [`table wait` said that a restore had failed, after a rebuild that it outlived](wait-fails-after-a-rebuild.md)
+- [A restore that waited for a zone said that other nodes took the work](wait-for-a-zone-is-not-named.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](waiting-delete-stops-reads.md)
 - [The manual's way back from a finished upgrade did not work with a repository](way-back-through-a-repository.md)
 - [A standby discarded the tables that a point left out](standby-discards-tables-for-a-subset.md)
 - [A promotion succeeded at an old or wrong point](promotion-opens-an-old-point.md)
 - [A failback deleted the only copy of acknowledged writes](failback-trusts-a-lost-backup.md)
+- [The web page hid what an outage affects](web-page-in-an-outage.md)
 - [A shard whose disks were all older than its record went on serving](whole-group-misses-an-order.md)
+- [A restore left its work on a node whose path to the store crawled or corrupted](work-stays-behind-a-bad-path.md)
 - [The Go client applied a put twice with some dialers](write-sent-twice.md)
 - [A jump of the leader's clock cost the oldest daily and monthly point](wrong-clock-displaces-old-points.md)
 - [One start under a wrong name locked a folder's own node out](wrong-name-sticks.md)
@@ -741,4 +803,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The repair of an open table waited for a slow store](repair-waited-for-a-slow-store.md)
 - [Each new leader began a restore's wait for a zone again](new-leader-restarts-the-wait-for-a-zone.md)
 - [`job first` did not end a table's wait for a zone](job-first-does-not-end-the-wait-for-a-zone.md)
-- [With one thin path and a slow store, only the thin zone shares (open)](only-the-thin-zone-shares.md)
+- [With one thin path and a slow store, only the thin zone shared](only-the-thin-zone-shares.md)
