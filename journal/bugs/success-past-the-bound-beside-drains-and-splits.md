@@ -7,3 +7,5 @@
   A job also counts the splits under way as done. For 10 s after it, a split that would put a node past the bound waits, as moves of leaders do. Later ones can still do so until the balancer has moved a replica.
 - **Cost.** A restore beside a drain of much of the cluster succeeds only when that ends. Its tables open as before.
 - **Test.** `TestARestoreEndsBalancedWhileHalfOfTheNodesDrain` and `TestNoSplitPutsANodePastTheBoundAsAJobEnds` in `test/simulation`.
+
+**A second cause.** On a busy machine the reproduction still failed once: the job counted 13 replicas on a draining node, and the listing just afterwards had 14. By reading, a replica that is leaving counts as held again if it is elected, or its successor restarts. A draining node's replicas now all count until they are removed. The reproduction then passed four runs of four. No test shows this cause by itself.

@@ -68,6 +68,12 @@ func (c *census) drainingBreach() string {
 		if count.of(m) > most {
 			return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", m.Name, count.of(m), most)
 		}
+		// A replica that is leaving counts as held again if it is elected, or its successor restarts.
+		for _, name := range slices.Sorted(maps.Keys(c.draining)) {
+			if held := len(c.View.Holding(name).Shards); !count.leadership && held > most {
+				return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", name, held, most)
+			}
+		}
 		// The members must lead what the draining nodes may not.
 		if i := slices.IndexFunc(c.members, func(m *member) bool { return count.of(m) > most }); i >= 0 && !count.leadership {
 			return fmt.Sprintf("%s "+count.words+", and the bound is %d while %s is draining", c.members[i].Name, count.of(c.members[i]), most, m.Name)
