@@ -127,6 +127,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One batch of deletes stopped a shard's writes for minutes](deletes-beside-large-values.md)
 - [Deletes filled full disks for good](deletes-fill-full-disks.md)
 - [On full disks, deleting large values freed no space](deletes-free-no-space.md)
+- [Deletes hung once the log of a member without data reached its limit](deletes-hang-at-a-dataless-logs-limit.md)
 - [Deletes of large values took a node past its memory](deletes-read-outside-the-budget.md)
 - [Without the right to list, a denied file failed its table](denial-without-the-right-to-list.md)
 - [Coordinators that their clones had deposed listed the old tables](deposed-coordinators-list-tables.md)
