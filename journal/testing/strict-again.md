@@ -14,7 +14,7 @@ In a stock build a wait for a mutex stops the simulated clock, whether or not it
 
 ## Marked tests
 
-- A mark ended its test. Now the test goes on, and is skipped at its end unless the rest fails.
+- A mark ended its test. Now the test goes on, and is skipped at its end unless the rest fails. At first that skip also ended a panic, so the test passed.
 - CI named the tests that cannot be built under the race detector by hand, and had missed a marked one. It now runs all tests of such files.
 - The test of blame during repair never showed its bug, at 9, 12 or 24 nodes. It is now a plain test that CI runs, and the bug is listed as not yet shown by a test.
 - The restart of a very large cluster still needs `-restart-scale`. Its cause is 700 CPU-seconds of elections, so a smaller cluster does not show it, and the full one takes 32 cores for eight minutes.
@@ -39,5 +39,7 @@ In a stock build a wait for a mutex stops the simulated clock, whether or not it
 | A promotion's bounds | The shape is watched every 10 ms, not 100. If shards split or merge across the success, the bounds must hold just before it or just after |
 | Replacing in mid-upgrade | The simulation runs at versions 5 and 6, and real processes of the fifth and sixth releases are mixed with new ones and killed |
 | Hot tenants under faults | Clients only wrote the same values again, so no loss could show. One now adds keys, and every confirmed one must be there. Only a rolled-back disk may keep data |
-| A standby's costs | CI runs 300 points. It compares the mean lag, as the greatest varies by 23% between fifths, and bounds that at 15 s. Disks and the cache of the catalog's log still grow over so few points, and are not judged |
+| A standby's costs | CI runs 300 points. It compares the mean and the greatest lag between fifths, and bounds the lag at 15 s. The greatest varied by 23% while the test looked only every 5 s, and was 6.8 to 7.9 s in seven runs that looked every second. Disks and the cache of the catalog's log still grow over so few points, and are not judged |
+| The table of faults | Its limit had been raised from 5 to 15 minutes for all rows, though only patches over slow links passed 5. It is 5 again, and [those](../bugs/patch-never-ends-on-slow-links.md) are a known bug |
+| A power cut just after an empty disk has joined | A new test's file had overwritten this test. It is back, unchanged |
 | A take-over that went by the oldest data | The rule is gone: a take-over refuses the times of all earlier owners, whatever was restored. `TestATakeOverRefusesTheTimesOfAllEarlierOwners` holds it to that |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/test/whole"
@@ -51,11 +52,11 @@ type mishap struct {
 	cause *regexp.Regexp
 }
 
-const littleMemory = "little memory"
+const littleMemory, slowLinks = "little memory", "slow links"
 
 var mishaps = []mishap{
 	{name: littleMemory, begin: func(*whole.Cluster, *whole.Machine) func() { return func() {} }},
-	{name: "slow links", begin: func(c *whole.Cluster, _ *whole.Machine) func() { setRates(c.Nodes(), 100<<10); return func() {} }},
+	{name: slowLinks, begin: func(c *whole.Cluster, _ *whole.Machine) func() { setRates(c.Nodes(), 100<<10); return func() {} }},
 	{name: "a dead node", begin: func(_ *whole.Cluster, m *whole.Machine) func() { m.Kill(); return m.Start }},
 	{name: "a full disk", begin: func(_ *whole.Cluster, m *whole.Machine) func() { return m.FillDisk(99) }},
 	{name: "a stuck disk", begin: func(_ *whole.Cluster, m *whole.Machine) func() { return m.FreezeDisk() }},
@@ -82,9 +83,6 @@ var mishaps = []mishap{
 
 // With the first seed the mishap comes before the errand. With others it comes at some moment of it.
 func TestEveryKindOfJobEndsBesideEachMishap(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	t.Parallel()
 	for _, errand := range errands {
 		t.Run(errand.name, func(t *testing.T) {
@@ -145,8 +143,12 @@ func (k errand) endsBeside(w *whole.World, mishap mishap) {
 			command = startWatched(c, k.command(s))
 		}
 	}
-	if !command.endsWithin(15 * time.Minute) {
-		w.Fatalf("the command has not ended: %s", command.explanation())
+	if !command.endsWithin(5 * time.Minute) {
+		late := fmt.Errorf("the command has not ended: %s", command.explanation())
+		if mishap.name != slowLinks || k.name == "restore" || k.name == "diff" || !command.endsWithin(10*time.Minute) {
+			w.Fatal(late)
+		}
+		knownbug.Expect(w, "Over slow links, a rollback or a standby takes several times as long as the links need", "has not ended", late)
 	}
 	output := command.Succeeds()
 	mend()

@@ -42,6 +42,7 @@ func TestAStandbysCostsStayFlat(t *testing.T) {
 					if behind > 15*time.Second && len(fifths) > 0 {
 						w.Errorf("the standby is %v behind", behind)
 					}
+					cost["most seconds behind"] = max(cost["most seconds behind"], behind.Seconds())
 					looks++
 					cost["mean seconds behind"] += (behind.Seconds() - cost["mean seconds behind"]) / looks
 					time.Sleep(time.Second)

@@ -9,9 +9,6 @@ import (
 )
 
 func TestARollbackDoesNotWaitForALeaderWhoseDiskIsStuck(t *testing.T) {
-	if !whole.SlowDisks {
-		t.Skip("needs the flags of slowdisks.sh")
-	}
 	whole.RunSeeds(t, 3, func(w *whole.World) {
 		c, g := w.NewCluster("main", 3), grid{1, 200}
 		url := g.damaged(c, plainValues(100<<10), plainValues(1))

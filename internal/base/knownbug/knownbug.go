@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"testing"
 )
@@ -38,9 +39,16 @@ func Expect(t testing.TB, title, symptom string, err error) {
 	case !regexp.MustCompile(symptom).MatchString(err.Error()):
 		t.Fatalf("%v\nThis is not the known bug %q, whose error matches %q.", err, title, symptom)
 	default:
-		t.Cleanup(func() { t.Skipf("known bug %q: %.2000s", title, err) })
+		t.Cleanup(func() {
+			if !panicking() { // a skip would end the panic, and the test would pass
+				t.Skipf("known bug %q: %.2000s", title, err)
+			}
+		})
 	}
 }
+
+// panicking reports whether this goroutine runs its deferred calls for a panic.
+func panicking() bool { return bytes.Contains(debug.Stack(), []byte("\npanic(")) }
 
 var boldTitle = regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`)
 

@@ -83,3 +83,20 @@ func TestEveryKnownIssueHasAMarkedTest(t *testing.T) {
 		t.Errorf("no test is marked with the known issue %q", title)
 	}
 }
+
+func TestAPanicAfterAMarkIsNotSkipped(t *testing.T) {
+	t.Setenv(Variable, "")
+	titles, err := listed()
+	if err != nil || len(titles) == 0 {
+		t.Fatalf("the README lists %q: %v", titles, err)
+	}
+	test := &recorder{TB: t, outcome: "goes on"}
+	Expect(test, titles[0], "timed out", errors.New("timed out"))
+	defer func() {
+		if recover() == nil || test.outcome != "goes on" {
+			t.Errorf("the test %s", test.outcome)
+		}
+	}()
+	defer test.atEnd()
+	panic("another bug")
+}
