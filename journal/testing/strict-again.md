@@ -26,7 +26,7 @@ In a stock build a wait for a mutex stops the simulated clock, whether or not it
 |---|---|---|
 | `TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed` | It dropped the table at the first output, but `scan` reads ahead. If it had both pages by then, it rightly printed everything and exited with 0 | The second page waits for the drop |
 | `TestAFailedReadOfTheLogBreaksNoReplica` | It takes 6 s, and 29 to 100 s under the race detector, whose own code is 60% of the profile. The race build also turns on Pebble's invariants, which overwrite each freed block byte by byte | It runs without the detector, with the same limits |
-| `TestANewSet` | To force a checkpoint it logs over a thousand entries, one at a time. At a load of 400 each took 140 ms, and it ran out of the three minutes that all its steps shared | It sends them a hundred at once. The limit, which is only for hangs, counts anew at each start of the processes |
+| `TestANewSet` | To force a checkpoint it logs over a thousand entries, one at a time. At a load of 400 each took 140 ms, and it ran out of the three minutes that all its steps shared | It sends them a hundred at once, with the same limit. Under the race detector it then took 58 to 86 s at loads of 50 to 150 |
 
 ## Stricter again
 

@@ -47,7 +47,7 @@ func urlOf(backup string) string {
 	return "s3://" + objstoretest.Bucket + "/" + backup + "?endpoint=http://" + storeAddress
 }
 
-// testTimeout only turns a hang into a failure. It counts anew whenever the processes start, as a set takes many starts.
+// testTimeout only turns a hang into a failure.
 const testTimeout = 3 * time.Minute
 
 // tables maps names to keys to values.
@@ -57,8 +57,7 @@ type tables = map[string]map[string]string
 type cluster struct {
 	*testing.T
 	ctx                 context.Context
-	hang                *time.Timer // ends ctx
-	dir                 string      // holds each process's data folder
+	dir                 string // holds each process's data folder
 	nodes, coordinators []string
 	store               objstoretest.Emulated
 	folders             trusttest.Set
@@ -78,8 +77,9 @@ type cluster struct {
 func newCluster(t *testing.T) *cluster {
 	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	c := &cluster{T: t, ctx: ctx, hang: time.AfterFunc(testTimeout, cancel), dir: t.TempDir(), store: objstoretest.Emulator(t, emulator.Config{})}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	c := &cluster{T: t, ctx: ctx, dir: t.TempDir(), store: objstoretest.Emulator(t, emulator.Config{})}
 	c.listCoordinators(coordinators)
 	c.ports.Store(storeAddress, strings.TrimPrefix(c.store.Endpoint, "http://"))
 	return c
@@ -143,7 +143,6 @@ func (c *cluster) start(absent ...string) {
 
 // launch runs the coordinators and some nodes, and does not wait for them. The context ends when they are to stop.
 func (c *cluster) launch(nodes []string) context.Context {
-	c.hang.Reset(testTimeout)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	c.stopOne = map[string]func(){}
