@@ -12,7 +12,7 @@
 | Measuring a shard | 50 MiB | One or more | It encodes a value in pieces of 1 MiB |
 | A snapshot that is sent | About 100 MiB | 3 | 2 |
 
-- **Each step, on the tester's script:** with the first two, 2 runs of 2 still lost a node. So did 2 of 2 with the first four, though only while snapshots were sent. With all five, 1 run of 2 did. Nodes of 768 MiB passed their one run.
+- **Each step, on the reproduction:** with the first two, 2 runs of 2 still lost a node. So did 2 of 2 with the first four, though only while snapshots were sent. With all five, 1 run of 2 did. Nodes of 768 MiB passed their one run.
 - **Still open.** Pebble's writer keeps several copies of its largest block, and two snapshots, a flush and a compaction each have one. The budgets of requests and logs also have floors of two values each. One snapshot at a time would let a slow receiver stop all repair, so we did not try it. Keeping large values in Pebble's blob files would remove the copies, but changes the format.
 - **Cost.** Under 2 GiB, fewer compactions and log reads run at once. A replica that waits to apply a large entry answers nothing meanwhile, as while it applies.
 - **Tests.** `TestOnlyLargeEntriesWaitForAPlaceToBeApplied` and `TestALargeValueIsMeasuredInPieces`. `TestASnapshotHoldsFewCopiesOfALargeValue` is marked: it shows the copies, and kills no process.
