@@ -21,3 +21,5 @@ so a later run recovers from the other two before it votes.
 It needs cluster version 7. A standby with `--ready-copies 3`, or whose point cannot be held, waits as before, and so does any other restore.
 
 **Tests.** `test/whole/standby_absent_test.go`.
+
+**Two gaps,** found by an independent test of this fix. The load stood still with no reason if another node had died earlier, since only the cluster's first absent node was passed over; and if a live node was under maintenance, which is otherwise not counted on. The absent replica is now chosen for each shard, and maintenance does not hold the seal up. `TestAStandbyLoadsWithoutADeadNodeBesideAnotherIrregularity` shows both.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/test/whole"
 )
@@ -56,6 +57,39 @@ func TestAStandbyOfThreeNodesTakesANewTableWhileOneIsAway(t *testing.T) {
 				if got := c.Run("get", "d", "later"); !strings.Contains(got, "on two copies") {
 					w.Errorf("the returned node and one other have %q", got)
 				}
+			})
+		})
+	}
+}
+
+func TestAStandbyLoadsWithoutADeadNodeBesideAnotherIrregularity(t *testing.T) {
+	for name, irregular := range map[string]func(*whole.Cluster) (live whole.Machines){
+		"maintenance": func(c *whole.Cluster) whole.Machines {
+			c.Run("node", "maintain", "node-1")
+			return c.Nodes()
+		},
+		"a node that died earlier": func(c *whole.Cluster) whole.Machines {
+			c.AddNode().Start()
+			c.Run("nodes", "--wait", "4")
+			c.Nodes()[0].CutPower()
+			time.Sleep(5 * time.Minute) // until its replicas have been replaced
+			return c.Nodes()[1:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			whole.Run(t, func(w *whole.World) {
+				s, c := follow(w)
+				live := irregular(c)
+				setRates(live, 200<<10)
+				s.put("d", "key", "in a new table")
+				s.putMany("d", 40, 50<<10, true)
+				s.Run("freeze")
+				s.addPoint()
+				watchJob(c, "standby", time.Minute, func(job *api.Job) bool { return job.Phase == "load" })
+				time.Sleep(time.Second)
+				live[2].CutPower()
+				w.Must(promoteWithin(c, 2*time.Minute, "standby"))
+				c.Run("get", "d", "key")
 			})
 		})
 	}

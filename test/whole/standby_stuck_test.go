@@ -40,6 +40,13 @@ func TestAPromotionThatIsForcedBeforeAPointIsStuckOpensItsTables(t *testing.T) {
 		watchJob(c, "standby", time.Minute, func(job *api.Job) bool { return job.Phase == "patch" })
 		c.Nodes().Each(func(m *whole.Machine) { m.FillDisk(97) })
 		forced := c.Start("job", "promote", "standby", "--now", "--force")
+		time.Sleep(time.Second)
+		c.Run("job", "pause", "standby")
+		time.Sleep(time.Minute)
+		if c.Start("get", "b", "key", "--timeout", "2s").Err() == nil {
+			w.Fatal("the paused job has opened its tables")
+		}
+		c.Run("job", "resume", "standby")
 		w.Within(time.Minute, func() error { return c.Start("get", "b", "key", "--timeout", "2s").Err() })
 		_ = forced.Err() // the tables differ from their point
 	})

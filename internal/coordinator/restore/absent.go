@@ -57,11 +57,12 @@ func goesOnWithout(v *health.View, job *pb.JobRecord) *pb.NodeRecord {
 
 // absentReplica returns the replica of an unpublished shard that its tables do not wait for, or nil.
 func absentReplica(v *health.View, s *pb.Shard) *pb.Replica {
-	node := goesOnWithout(v, v.Job(s.Job))
-	if node == nil {
+	if goesOnWithout(v, v.Job(s.Job)) == nil {
 		return nil
 	}
-	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node == node.Name && !v.DiskGone(r) })
+	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool {
+		return v.Node(r.Node).State == pb.NodeRecord_ACTIVE && !v.NodeVerdict(r.Node).Fit(health.ToTakeReplicas) && !v.DiskGone(r)
+	})
 	if i < 0 {
 		return nil
 	}

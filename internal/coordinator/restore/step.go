@@ -90,7 +90,7 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 	maintained := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return !r.Late && v.Maintenance(r.Node) > 0 })
 	absent := absentReplica(v, s)
 	for _, r := range s.Replicas {
-		if r == absent && r.Late && !maintained {
+		if r == absent && r.Late { // there is no other node to count on
 			seal.Replicas = append(seal.Replicas, &pb.Replica{Id: r.Id, Incarnation: v.Node(r.Node).Incarnation, Late: true})
 			continue
 		}

@@ -158,13 +158,13 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 }
 
 // forceOnceStuck gives up the patch that a forced promotion waits for if it cannot be finished, and repeats the order, which then
-// opens the tables. It does nothing once the patch has ended, or the job has had another order.
+// opens the tables. It waits while the job is paused, and ends with the patch, the job or a later promotion.
 func (rn *Runner) forceOnceStuck(job *pb.JobRecord, ordered *pb.Following, control *api.ControlJobRequest) {
 	var stuck bool
 	err := rn.Await(rn.Context(), func(*health.View) bool {
 		f := job.Following
 		waits := job.State == pb.JobRecord_RUNNING && f.Stage == pb.Following_CATCHING_UP && f.Promotions == ordered.Promotions && f.Patch == ordered.Patch
-		stuck = waits && rn.cannotFinishPatch(job)
+		stuck = waits && !job.Held && rn.cannotFinishPatch(job)
 		return stuck || !waits
 	})
 	// The first is refused if the patch has been finished meanwhile.
