@@ -16,6 +16,8 @@ func TestDataCommands(t *testing.T) {
 		"loading": {ID: 3, State: "restoring"},
 	})
 	binary := `{"table":"t","key_base64":"AP8=","value_base64":"/wo="}` + "\n"
+	exported := `{"table":"empty"` + "\t\t \t\t  \t   \t\t \t}\n" +
+		strings.Replace(binary, "}", "\t \t\t \t\t\t\t\t \t  \t \t\t \t   \t  \t    \t      \t\t \t\t  \t   \t \t\t}", 1)
 	for _, step := range []struct {
 		args, stdin    string
 		status         int
@@ -30,7 +32,7 @@ func TestDataCommands(t *testing.T) {
 		{args: "scan t --prefix k", stdout: "k\tv\n"},
 		{args: "scan t --limit 1 --json", stdout: binary},
 		{args: "delete t k"},
-		{args: "export --allow-partial", stdout: `{"table":"empty"` + "\t  \t\t\t  \t   \t \t \t \t}\n" + strings.Replace(binary, "}", "\t \t  \t\t\t  \t   \t \t  \t\t}", 1), stderr: `"loading"`},
+		{args: "export --allow-partial", stdout: exported, stderr: `"loading"`},
 		{args: "tables --tables t --json", stdout: `{"name":"t","id":1,"stored_id":1,"version":0,"state":"ready","keys":1,"bytes":0,"checksum":"0000000000000000"}` + "\n"},
 		{args: "get t k", status: 1, stderr: "no such key"},
 		{args: "get absent k", status: 1, stderr: "no such table"},
