@@ -28,7 +28,8 @@ const relistPause = 100 * time.Millisecond
 // Table describes a table.
 type Table struct {
 	Name string
-	// ID is never reused: a table that is dropped and restored again has a new one, and so has one that is replaced.
+	// ID is never reused, unless the whole cluster goes back to a snapshot. A table that is dropped and restored again
+	// has a new one, and so has one that is replaced.
 	ID uint64
 	// StoredID is zero, or the id that its keys have on the nodes' disks, if it has been replaced in place.
 	StoredID uint64

@@ -218,6 +218,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Checks that were given back](testing/strict-again.md)
 - [Tests that had been weakened, and what CI left out](testing/restored-demands.md)
 - [Documents that disagreed](testing/disagreeing-documents.md)
+- [Promises that the sixth release narrowed](testing/narrowed-promises.md)
 - [Leads on repositories, backups and stores](testing/leads-on-backups.md)
 - [Leads on clients and limits](testing/leads-on-clients.md)
 - [Leads on disks, fences, rescue and nodes](testing/leads-on-disks.md)

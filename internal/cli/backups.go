@@ -145,7 +145,7 @@ backups, restores, copies and other prunes.`,
 	flags := command.Flags()
 	addKeepFlags(command, &o.Retention, "")
 	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
-	flags.StringArrayVar(&o.Delete, "delete", nil, "delete the point with this `id`, whatever keeps it (repeatable)")
+	flags.StringArrayVar(&o.Delete, "delete", nil, "delete the point with this `id`, unless it is the newest or a job holds it (repeatable)")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "print what would be deleted, changing nothing")
 	runWithRepository(command, func(ctx context.Context, store objstore.RetryingStore, key *backup.Key, _ []string) error {
 		if o.Retention == (repository.Retention{}) {

@@ -21,7 +21,8 @@ func newVerifyCommand(env *environment) *cobra.Command {
 The exit status is 1 if a replica disagrees or does not answer, or if a table is dropped or replaced
 while the command runs, so that it cannot be verified. A table that clients have written to since it
 was restored no longer equals its backup, which is shown and is not a fault.
-Damage that is found is shown too, even if it has been repaired by the end.`,
+Damage that is found is shown too, even if it has been repaired by the end. Copies that a running
+restore has yet to load are left out, and named.`,
 		Example: "  longshore verify\n  longshore verify --tables 'orders*' --json",
 		Args:    cobra.NoArgs,
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
