@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -110,7 +111,8 @@ func TestADeleteGoesOnBesideAnyFullReplica(t *testing.T) {
 			c.cut("c")
 			c.setFree("c", little)
 			c.start("c")
-			c.await("c waits only for the log", func() bool { return len(c.reports["c"][1].GetWaitingFor()) == 1 })
+			// With too few nodes for witnesses, c needs an answer from b, which must come before b goes.
+			c.await("c waits only for a, which has the log", func() bool { return slices.Equal(c.reports["c"][1].GetWaitingFor(), []string{"a"}) })
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {
