@@ -14,10 +14,13 @@ interrupt() {
 }
 trap interrupt INT TERM
 
+# disk describes the disk of the tests' clusters. Their nodes refuse every restore once it is 85% full, whoever filled it.
+disk() { df -Pk "$logs" | awk 'NR == 2 { printf "the disk is %s full, and %.1f GB below 85%%", $5, (0.85 * ($3 + $4) - $3) * 1024 / 1e9 }'; }
+
 # start begins the named checks.
 start() {
   local name began=$SECONDS
-  printf '\n== Start at %d s: %s\n' "$began" "$*"
+  printf '\n== Start at %d s: %s (%s)\n' "$began" "$*" "$(disk)"
   set -m # gives each check a process group, in which it does not ignore interrupts
   for name in "$@"; do
     (
@@ -70,7 +73,9 @@ list_gaps() {
 }
 
 # summarize names the checks and tests that failed, and fails if there are any.
+# Their errors come last, in 8 kB, for a reader who is shown only the end of the output.
 summarize() {
+  local name failed_logs=()
   list_gaps
   if ((${#failed[@]} == 0)); then
     printf '\n== All checks passed in %d s\n' "$SECONDS"
@@ -80,7 +85,10 @@ summarize() {
   for name in "${failed[@]}"; do
     printf '\n== FAILED: %s. Its output is above, and in %s\n' "$name" "$logs/$name.log"
     grep -E -m 30 '^ *(---|===) FAIL|^FAIL.|^panic:|DATA RACE' "$logs/$name.log" || tail "$logs/$name.log"
+    failed_logs+=("$logs/$name.log")
   done
+  printf '\n== Errors (%s)\n' "$(disk)"
+  LC_ALL=C awk -v room=8000 -f .ci/errors.awk "${failed_logs[@]}"
   printf '\nTo repeat what failed: .ci/run %s\n' "${failed[*]}"
   return 1
 }

@@ -234,3 +234,12 @@ Four goroutines that wait for `time.After(0)` in a loop crashed in six runs of s
 | One thread for every raced bubble | It needs an edit in each test, none could be parallel, and the product sizes its work by the count of cores |
 | Repeat a test that crashed so | It hides real crashes |
 | Overlay two lines of the runtime, so that a bubble's timers use their thread's context | Chosen, for every raced check. The loop passed six runs of six, and a planted race between a timer and a goroutine was still reported |
+
+## `TestGroupsAreReplacedAtOneMomentUnderFaults`
+
+- **How it showed.** It failed once in CI, in the check `servers`, and the end of CI's output had only its name.
+- **Cause.** By its log, a restore was refused since "the disks are too small". The machine's disk had been filled to about 79% by other files, and `TestLarge`, which ran beside it,
+  took it past 85% for a moment with its 5.5 GB. The product was right, and any test that began a restore just then would have failed.
+- **Wrong guesses.** A data race, or tables that did not change at one moment.
+- **Rejected.** Running `large` alone, since its own restores meet the same limit. Giving the tests' nodes a made-up disk size, since these are the tests of the real one.
+- **Now.** The test is unchanged. CI says how full the disk is at each stage, and ends with the failed tests' own errors.
