@@ -54,19 +54,26 @@ func TestClientsGetWhatTheyUseOfALinkAndWorkGetsTheRest(t *testing.T) {
 	for _, share := range []float64{0.1, 0.3, 0.5, 0.6} {
 		simulateLink(t, fmt.Sprint(share), func(t *testing.T, m *machine) {
 			m.clientShare, m.warmUp = share, 2*time.Second
-			used, wait := m.run(t.Context(), download, 30*time.Second, true)
-			var err error
-			if t.Logf("used %.3f, and clients waited %v", used, wait); used < 0.8*(1-share) || wait > 100*ms {
-				err = fmt.Errorf("work used %.3f, and clients waited %v", used, wait)
+			leastUsed, longestWait := 0.8*(1-share), 100*ms
+			if share > 0.5 { // the next test asks for more
+				leastUsed, longestWait = 0.7*(1-share), 200*ms
 			}
-			if err != nil && (share < 0.6 || used < 0.7*(1-share) || wait > 200*ms) {
-				t.Fatal(err)
-			}
-			if share >= 0.6 {
-				knownbug.Expect(t, "Clients that use over half of a link in bursts can queue for over 100 ms beside a restore", "clients waited", err)
-			}
-		}, 50)
+			m.expect(t, download, 30*time.Second, leastUsed, longestWait)
+		}, 20, 50)
 	}
+}
+
+// About a quarter of all seeds show it, and this one most clearly.
+func TestClientsThatUseOverHalfOfALinkInBurstsWaitLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := slowLink()
+		m.seed, m.clientShare, m.warmUp = 20, 0.6, 2*time.Second
+		var err error
+		if used, wait := m.run(t.Context(), download, 30*time.Second, true); used < 0.8*(1-m.clientShare) || wait > 100*ms {
+			err = fmt.Errorf("work used %.3f, and clients waited %v", used, wait)
+		}
+		knownbug.Expect(t, "Clients that use over half of a link in bursts can queue for over 100 ms beside a restore", "clients waited", err)
+	})
 }
 
 func TestALinksQueueIsShortSoonAfterItsCapacityFalls(t *testing.T) {
