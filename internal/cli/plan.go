@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
@@ -54,6 +55,9 @@ The expected time comes from reading a sample of the data files for two seconds.
 				return err
 			}
 			request.URL, request.Key, request.Dial = args[0], key, env.dial
+			if !noProbe && command.Flags().Changed("disk") { // so that a recovery point's changes are measured, as by a restore
+				request.SpoolFS, request.SpoolPath, request.Room = vfs.NewMem(), "spool", nodes[0].Free
+			}
 			m, err := manifest.Load(command.Context(), request)
 			if err != nil {
 				return err

@@ -75,17 +75,17 @@ func (d *download) listDamage(t table) (reasons []string) {
 
 // applyChanges folds a download's change lists and slices onto its attached files. It returns what the slices add to the
 // totals outside the lease. Only those of a shard that is a piece of one table reach there.
-func (l *Loader) applyChanges(ctx context.Context, lease *engine.Lease, d *download) (outside backup.Totals, _ error) {
+func (l *Loader) applyChanges(ctx context.Context, lease *engine.Lease, o order, d *download) (outside backup.Totals, _ error) {
 	if d.lists+len(d.slices) == 0 {
 		return outside, nil
 	}
-	planned := d.size / 100 // which placement leaves spare
+	planned := d.size/100 + max(o.shard.StoredBytes-d.size, 0) // what placement leaves spare, and the growth that the plan counts
 	for _, e := range d.entries[len(d.dataFiles()):] {
 		planned += e.Size
 	}
 	unread := new(sliceReader)
 	err := l.reading.do(ctx, func() error {
-		return lease.Overlay(planned, func(add func(*backup.Record) error) (err error) {
+		return lease.Overlay(planned, l.DiskLimit(d.job.id), func(add func(*backup.Record) error) (err error) {
 			unread = &sliceReader{download: d, span: lease.Span(), left: d.sliceFiles()}
 			overlay := &backup.Overlay{More: unread.next, Emit: add}
 			for i := 0; i < len(d.dataFiles()) && err == nil; i++ {

@@ -89,7 +89,7 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		if err := l.attach(ctx, r, o, d); err != nil {
 			return l.handleVerifyFailure(ctx, r, err)
 		}
-		if outside, err = l.applyChanges(ctx, r.lease, d); err != nil {
+		if outside, err = l.applyChanges(ctx, r.lease, o, d); err != nil {
 			if errors.Is(err, errLocalCopy) {
 				l.discard(r)
 			}

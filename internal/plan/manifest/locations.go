@@ -277,3 +277,14 @@ func (s fallbackSource) Get(ctx context.Context, name string) (io.ReadCloser, er
 	}
 	return body, err
 }
+
+// GetRange implements [backup.RangeSource].
+func (s fallbackSource) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := objstore.Retrying(s.stores[0]).GetRange(ctx, name, offset, length)
+	if err != nil && len(s.stores) > 1 {
+		if body, otherErr := (fallbackSource{s.stores[1:], s.point}).GetRange(ctx, name, offset, length); otherErr == nil {
+			return body, nil
+		}
+	}
+	return body, err
+}

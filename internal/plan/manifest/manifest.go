@@ -46,6 +46,9 @@ type Request struct {
 	// the file entries until Close. Manifest.Files needs it.
 	SpoolFS   vfs.FS
 	SpoolPath string
+	// Room is the least that any node has for the job. If a recovery point's changes might not fit in it, a sample of them
+	// is read, and the shards count them at their size as tables. That needs a spool.
+	Room int64
 }
 
 // Manifest is the selected part of a backup, validated and split. It is safe for
@@ -123,7 +126,8 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 			return nil, err
 		}
 	}
-	if m.Split, err = m.split(ctx, b, tables, plan.NewSplitter(sizes, r.Split)); err != nil {
+	var lists []changeSet
+	if m.Split, lists, err = m.split(ctx, b, tables, plan.NewSplitter(sizes, r.Split)); err != nil {
 		if !errors.Is(err, plan.ErrTooLarge) {
 			err = pageError{err}
 		}
@@ -132,6 +136,11 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 	m.Tables = make([]backup.Table, len(tables))
 	for position, table := range m.Split.Order {
 		m.Tables[position] = tables[table]
+	}
+	if m.spool != nil {
+		if err := m.countGrowth(ctx, b.Data(), lists, r.Room); err != nil {
+			return nil, errors.Join(err, m.Close())
+		}
 	}
 	return m, nil
 }
@@ -170,8 +179,8 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) []pla
 	return sizes
 }
 
-// split streams the tables' file entries into the splitter and the spool.
-func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.Table, splitter *plan.Splitter) (plan.Split, error) {
+// split streams the tables' file entries into the splitter and the spool. It also returns the change lists, for countGrowth.
+func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.Table, splitter *plan.Splitter) (_ plan.Split, lists []changeSet, _ error) {
 	current, position := -1, int64(0)
 	err := b.BaseFiles(ctx, tables, func(table int, f backup.File) error {
 		t := &tables[table]
@@ -188,6 +197,9 @@ func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.
 		if m.spool == nil {
 			return nil
 		}
+		if f.Changes != nil {
+			lists = append(lists, listsOf(&f, t.FirstFile+position))
+		}
 		if position == 0 {
 			m.spool.beginBlock(t.FirstFile)
 		}
@@ -197,9 +209,9 @@ func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.
 		err = m.spool.finish()
 	}
 	if err != nil {
-		return plan.Split{}, err
+		return plan.Split{}, nil, err
 	}
-	return splitter.Finish(), nil
+	return splitter.Finish(), lists, nil
 }
 
 // Files returns n file entries and their sum, from a position in the backup: a table's

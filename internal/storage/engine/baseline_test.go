@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // expectChanges fails unless a baseline's changes turn the pairs that it began with into those of a view.
@@ -88,7 +89,7 @@ func TestABaselineKnowsNothingAfterAnyOtherChange(t *testing.T) {
 		"a split": func(l *Lease) error { _, err := l.Split(keys.Encode(1, userKey(5))); return err },
 		"a merge": func(l *Lease) error { return l.Join(must(l.engine.Claim(keys.TableSpan(2)))) },
 		"an overlay": func(l *Lease) error {
-			return l.Overlay(1<<40, func(add func(*backup.Record) error) error {
+			return l.Overlay(1<<40, space.Loads, func(add func(*backup.Record) error) error {
 				return add(&backup.Record{Key: keys.Encode(1, []byte("k"))})
 			})
 		},

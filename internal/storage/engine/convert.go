@@ -44,7 +44,7 @@ func (l *Lease) copyOrAttach(pack *Pack, files []File, choices ...sstable.Writer
 		} else if err != nil {
 			return err
 		}
-		c := &conversion{staging: staging{engine: e}, most: size}
+		c := &conversion{staging: staging{engine: e}, most: size, planned: size}
 		c.unwritten.Store(size)
 		err := l.attachCopy(pack, files, &c.staging, rollingWriter{options: options, create: c.create})
 		e.promised.Add(-c.unwritten.Load())
@@ -72,7 +72,9 @@ func (e *Engine) copyFiles(pack *Pack, files []pebble.ExternalFile, tables *roll
 // conversion stages tables within the room that was set aside for them.
 type conversion struct {
 	staging   staging
-	most      int64        // bytes that it may write. It sets more room aside as it needs that, up to space.Writes.
+	most      int64        // bytes that it may write. It sets more room aside as it needs that.
+	planned   int64        // bytes that may take the disk up to space.Writes
+	limit     space.Limit  // for the bytes beyond those
 	written   atomic.Int64 // with those that were refused
 	unwritten atomic.Int64 // its part of Engine.promised
 	outgrown  atomic.Bool
@@ -98,8 +100,11 @@ func (t convertedTable) Write(p []byte) error {
 		return errOutgrown
 	}
 	if size > t.of.unwritten.Load() {
-		more := max(size, copyStep)
-		if t.of.staging.engine.promise(more, space.Writes) != nil {
+		more, limit := max(size, copyStep), space.Writes
+		if t.of.written.Load() > t.of.planned {
+			limit = t.of.limit
+		}
+		if t.of.staging.engine.promise(more, limit) != nil {
 			t.of.outgrown.Store(true)
 			return errOutgrown
 		}

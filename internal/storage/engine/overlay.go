@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // Overlay durably applies puts and deletions on top of the lease's contents, as one run of tables, and leaves the
@@ -23,24 +24,26 @@ import (
 // No digest in a backup covers the new tables, so they are read back before Pebble gets them.
 //
 // Every replica pays for their compression, so they get the fastest if they then take no more than planned bytes.
-// Otherwise records is called again, and they get the backup's.
-func (l *Lease) Overlay(planned int64, records func(add func(*backup.Record) error) error) error {
+// Otherwise records is called again, and they get the backup's. What they take beyond planned must fit within limit, or
+// else Overlay fails with ErrDiskFull.
+func (l *Lease) Overlay(planned int64, limit space.Limit, records func(add func(*backup.Record) error) error) error {
 	fastest := l.engine.fastOptions
 	fastest.Compression = sstable.FastestCompression
-	if err := l.overlay(fastest, planned+convertSlack, records); !errors.Is(err, errOutgrown) {
+	planned += convertSlack
+	if err := l.overlay(fastest, &conversion{most: planned, planned: planned}, records); !errors.Is(err, errOutgrown) {
 		return err
 	}
-	return l.overlay(l.engine.tableOptions, math.MaxInt64, records)
+	return l.overlay(l.engine.tableOptions, &conversion{most: math.MaxInt64, planned: planned, limit: limit}, records)
 }
 
-// overlay fails with errOutgrown, and changes nothing, if the tables would take over most bytes.
-func (l *Lease) overlay(options sstable.WriterOptions, most int64, records func(add func(*backup.Record) error) error) error {
+// overlay fails with errOutgrown, and changes nothing, if the tables would take over c.most bytes.
+func (l *Lease) overlay(options sstable.WriterOptions, c *conversion, records func(add func(*backup.Record) error) error) error {
 	e, span := l.engine, l.Span()
 	if err := e.enter(); err != nil {
 		return err
 	}
 	defer e.leave()
-	c := &conversion{staging: staging{engine: e}, most: most}
+	c.staging.engine = e
 	defer c.staging.discard()
 	defer func() { e.promised.Add(-c.unwritten.Load()) }()
 	tables := rollingWriter{options: options, create: c.create}
@@ -52,7 +55,7 @@ func (l *Lease) overlay(options sstable.WriterOptions, most int64, records func(
 		written.add(r)
 		return tables.addRecord(r.Key, r.Value, r.Deleted)
 	})
-	if err = errors.Join(err, tables.finish()); c.written.Load() > most {
+	if err = errors.Join(err, tables.finish()); c.written.Load() > c.most {
 		return errOutgrown
 	} else if c.outgrown.Load() {
 		return fmt.Errorf("%w: a shard's changes do not fit", ErrDiskFull)

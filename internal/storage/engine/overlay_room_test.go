@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 func TestChangesGetTheCompressionThatKeepsThemWithinTheirPlan(t *testing.T) {
@@ -18,7 +19,7 @@ func TestChangesGetTheCompressionThatKeepsThemWithinTheirPlan(t *testing.T) {
 	for planned, wantPasses := range map[int64]int{int64(len(inBackup)): 2, 3 * int64(len(inBackup)): 1} {
 		e, passes := openSwept(t, vfs.NewMem()), 0
 		lease := must(e.Claim(keys.TableSpan(1)))
-		check(t, lease.Overlay(planned, func(add func(*backup.Record) error) error {
+		check(t, lease.Overlay(planned, space.Loads, func(add func(*backup.Record) error) error {
 			passes++
 			for _, key := range slices.Sorted(maps.Keys(data)) {
 				if err := add(&backup.Record{Key: []byte(key), Value: []byte(data[key])}); err != nil {

@@ -13,11 +13,12 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/storage/memdisk"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // overlay applies changes, of which an empty value deletes its key.
 func overlay(lease *Lease, changes contents) error {
-	return lease.Overlay(1<<40, func(add func(*backup.Record) error) (err error) {
+	return lease.Overlay(1<<40, space.Loads, func(add func(*backup.Record) error) (err error) {
 		for _, key := range slices.Sorted(maps.Keys(changes)) {
 			err = errors.Join(err, add(&backup.Record{Key: []byte(key), Value: []byte(changes[key]), Deleted: changes[key] == ""}))
 		}
@@ -73,7 +74,7 @@ func BenchmarkOverlay(b *testing.B) {
 	var parser backup.ListParser
 	for b.Loop() {
 		changes := backup.Merge(must(parser.Parse(stored...))...)
-		check(b, lease.Overlay(1<<40, func(add func(*backup.Record) error) (err error) {
+		check(b, lease.Overlay(1<<40, space.Loads, func(add func(*backup.Record) error) (err error) {
 			for r := changes.Next(); r != nil && err == nil; r = changes.Next() {
 				err = add(r)
 			}

@@ -8,9 +8,12 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/jobs"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 const (
@@ -37,6 +40,20 @@ func (rn *Runner) awaitRoom(ctx context.Context, r *api.RestoreRequest, shards [
 			most, grew = room, time.Now()
 		}
 	}
+}
+
+// leastRoom returns the [manifest.Request.Room] of a request. A dry run is to show what the job takes, however much room there is.
+func (rn *Runner) leastRoom(r *api.RestoreRequest) int64 {
+	if r.DryRun {
+		return 0
+	}
+	least := int64(plan.Unlimited)
+	rn.Read(func(v *health.View) {
+		for _, n := range restore.Takers(v, r) {
+			least = min(least, balance.Room(v, n.Name, space.ForJob(r.Emergency)))
+		}
+	})
+	return least
 }
 
 func (rn *Runner) discardedLately() bool {

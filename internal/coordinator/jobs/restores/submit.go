@@ -337,7 +337,7 @@ func (rn *Runner) inspect(ctx context.Context, r *api.RestoreRequest, found loca
 	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() error { return rn.checkAccess(ctx, r, found) })
 	group.Go(func() (err error) {
-		m, err = rn.loadManifest(ctx, r, found, nodes)
+		m, err = rn.loadManifest(ctx, r, found, nodes, rn.leastRoom(r))
 		return err
 	})
 	if err = group.Wait(); err != nil && m != nil {
