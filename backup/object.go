@@ -22,7 +22,16 @@ const (
 )
 
 // A mismatch says how an object differs from its entry in the manifest.
-type mismatch struct{ error }
+type mismatch struct {
+	error
+	extent Extent
+}
+
+// WrongExtent returns the extent that an error has found missing or altered in the store, if it says that.
+func WrongExtent(err error) (_ Extent, wrong bool) {
+	m, wrong := errors.AsType[mismatch](err)
+	return m.extent, wrong
+}
 
 // readVerified returns an extent, decrypted, that has the right size and digest. If the store
 // has no such thing, the error is a [mismatch].
@@ -56,7 +65,7 @@ func (r DataReader) readVerified(ctx context.Context, e Extent) ([]byte, error) 
 			return data, nil
 		}
 	}
-	return nil, mismatch{wrong}
+	return nil, mismatch{wrong, e}
 }
 
 // checkRoot fails unless the store still serves the root that b was opened with.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,13 +121,40 @@ func (b *Backup) fetchPage(ctx context.Context, p *page) ([]byte, error) {
 			return *stored, early.err
 		}
 	}
-	stored, err := b.Data().readVerified(ctx, p.extent())
+	stored, err := b.readFirstSound(ctx, p.extent())
 	if _, wrong := errors.AsType[mismatch](err); wrong {
 		return nil, invalid("page %s: %w; copy it again from a sound copy of the backup", p.Name, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read manifest page %s: %w", p.Name, err)
 	}
 	return stored, nil
+}
+
+// WithPagesFrom returns a Backup that reads each page of its manifest from the first of some copies that has it whole.
+// wrong hears, perhaps concurrently, of each page that is missing or altered in a copy which serves the root.
+func (b *Backup) WithPagesFrom(copies []Source, wrong func(from int, page Extent)) *Backup {
+	with := *b
+	with.copies, with.wrongPage = copies, wrong
+	return &with
+}
+
+// readFirstSound reads a page. If no copy has it, the error is the first one's.
+func (b *Backup) readFirstSound(ctx context.Context, page Extent) (_ []byte, failure error) {
+	if len(b.copies) == 0 {
+		return b.Data().readVerified(ctx, page)
+	}
+	for i, src := range b.copies {
+		only := *b
+		only.src = src
+		stored, err := only.Data().readVerified(ctx, page)
+		if err == nil || ctx.Err() != nil {
+			return stored, err
+		} else if _, wrong := WrongExtent(err); wrong {
+			b.wrongPage(i, page)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
 }
 
 // parsePage decodes exactly the page's count of lines. parse must not keep its line.

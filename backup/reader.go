@@ -29,6 +29,9 @@ type Backup struct {
 	stored []byte // the root
 	key    ObjectKey
 	early  map[*page]*earlyPage // see ReadAhead
+
+	copies    []Source // see WithPagesFrom, as for the next
+	wrongPage func(from int, page Extent)
 }
 
 // Encrypted reports whether the backup needs a key.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/jobs/restores"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -34,7 +35,7 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	}
 	if job.Backup == nil {
 		for _, url := range job.Rot.GetUrls() {
-			status.Warnings = append(status.Warnings, "it has found damaged files in the copy at "+url)
+			status.Warnings = append(status.Warnings, restores.RotWarning(url))
 		}
 	}
 	if status.Ended() { // until then, Warnings has only what is so now

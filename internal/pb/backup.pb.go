@@ -460,11 +460,13 @@ func (x *Rot) GetRevision() uint64 {
 	return 0
 }
 
-// NoteRot adds URLs to a restore's `rot`.
+// NoteRot adds URLs to the `rot` of a restore, or of a backup in which a command that has no job has found some.
 type NoteRot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Urls          []string               `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Urls  []string               `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	// Empty stands for the job's.
+	Point         string `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *NoteRot) GetUrls() []string {
 		return x.Urls
 	}
 	return nil
+}
+
+func (x *NoteRot) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
 }
 
 // NoteDamage sets the `damage` of some backups.
@@ -3144,10 +3153,11 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x03Rot\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\tR\x05point\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"/\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"E\n" +
 	"\aNoteRot\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04urls\x18\x02 \x03(\tR\x04urls\"8\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\x12\x14\n" +
+	"\x05point\x18\x03 \x01(\tR\x05point\"8\n" +
 	"\n" +
 	"NoteDamage\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\x12\x16\n" +

@@ -349,7 +349,9 @@ type CompareResponse struct {
 	ReadBack bool `protobuf:"varint,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	// How many differing keys the node has memory to hold for the patch, in all. Past that, a part that is written is lost.
 	// A node of the sixth release does not say.
-	MostKeys      int64 `protobuf:"varint,7,opt,name=most_keys,json=mostKeys,proto3" json:"most_keys,omitempty"`
+	MostKeys int64 `protobuf:"varint,7,opt,name=most_keys,json=mostKeys,proto3" json:"most_keys,omitempty"`
+	// In a part's last response. A node of the sixth release does not say.
+	Suspects      []*SuspectExtent `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,76 @@ func (x *CompareResponse) GetMostKeys() int64 {
 	return 0
 }
 
+func (x *CompareResponse) GetSuspects() []*SuspectExtent {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+// SuspectExtent is a diff.Suspect.
+type SuspectExtent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A position in the source's `urls`.
+	Mirror int32 `protobuf:"varint,1,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Extent *File `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
+	// The part's `want` has it, and not only its `was`.
+	Wanted        bool `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectExtent) Reset() {
+	*x = SuspectExtent{}
+	mi := &file_internal_pb_compare_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectExtent) ProtoMessage() {}
+
+func (x *SuspectExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_compare_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectExtent.ProtoReflect.Descriptor instead.
+func (*SuspectExtent) Descriptor() ([]byte, []int) {
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SuspectExtent) GetMirror() int32 {
+	if x != nil {
+		return x.Mirror
+	}
+	return 0
+}
+
+func (x *SuspectExtent) GetExtent() *File {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *SuspectExtent) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
 // Compared is a diff.Result.
 type Compared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +521,7 @@ type Compared struct {
 
 func (x *Compared) Reset() {
 	*x = Compared{}
-	mi := &file_internal_pb_compare_proto_msgTypes[5]
+	mi := &file_internal_pb_compare_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +533,7 @@ func (x *Compared) String() string {
 func (*Compared) ProtoMessage() {}
 
 func (x *Compared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[5]
+	mi := &file_internal_pb_compare_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +546,7 @@ func (x *Compared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compared.ProtoReflect.Descriptor instead.
 func (*Compared) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Compared) GetFrom() *Totals {
@@ -546,7 +618,7 @@ type DiffPosition struct {
 
 func (x *DiffPosition) Reset() {
 	*x = DiffPosition{}
-	mi := &file_internal_pb_compare_proto_msgTypes[6]
+	mi := &file_internal_pb_compare_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +630,7 @@ func (x *DiffPosition) String() string {
 func (*DiffPosition) ProtoMessage() {}
 
 func (x *DiffPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[6]
+	mi := &file_internal_pb_compare_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +643,7 @@ func (x *DiffPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffPosition.ProtoReflect.Descriptor instead.
 func (*DiffPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiffPosition) GetPoint() string {
@@ -640,7 +712,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_pb_compare_proto_msgTypes[7]
+	mi := &file_internal_pb_compare_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +724,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[7]
+	mi := &file_internal_pb_compare_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +737,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckRequest) GetSource() *BackupSource {
@@ -690,7 +762,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_pb_compare_proto_msgTypes[8]
+	mi := &file_internal_pb_compare_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +774,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[8]
+	mi := &file_internal_pb_compare_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +787,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{9}
 }
 
 type CatchUpRequest struct {
@@ -732,7 +804,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_internal_pb_compare_proto_msgTypes[9]
+	mi := &file_internal_pb_compare_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +816,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[9]
+	mi := &file_internal_pb_compare_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +829,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatchUpRequest) GetPatch() uint64 {
@@ -800,7 +872,7 @@ type HeldPart struct {
 
 func (x *HeldPart) Reset() {
 	*x = HeldPart{}
-	mi := &file_internal_pb_compare_proto_msgTypes[10]
+	mi := &file_internal_pb_compare_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +884,7 @@ func (x *HeldPart) String() string {
 func (*HeldPart) ProtoMessage() {}
 
 func (x *HeldPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[10]
+	mi := &file_internal_pb_compare_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +897,7 @@ func (x *HeldPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPart.ProtoReflect.Descriptor instead.
 func (*HeldPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldPart) GetHeld() uint64 {
@@ -855,7 +927,7 @@ type CatchUpResponse struct {
 
 func (x *CatchUpResponse) Reset() {
 	*x = CatchUpResponse{}
-	mi := &file_internal_pb_compare_proto_msgTypes[11]
+	mi := &file_internal_pb_compare_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +939,7 @@ func (x *CatchUpResponse) String() string {
 func (*CatchUpResponse) ProtoMessage() {}
 
 func (x *CatchUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_compare_proto_msgTypes[11]
+	mi := &file_internal_pb_compare_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +952,7 @@ func (x *CatchUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpResponse.ProtoReflect.Descriptor instead.
 func (*CatchUpResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_compare_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_compare_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatchUpResponse) GetPart() int32 {
@@ -933,7 +1005,7 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x14\n" +
 	"\x05patch\x18\x04 \x01(\x04R\x05patch\x12\x1b\n" +
-	"\tread_back\x18\x05 \x01(\bR\breadBack\"\x81\x02\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\"\xc0\x02\n" +
 	"\x0fCompareResponse\x12+\n" +
 	"\x06writes\x18\x01 \x03(\v2\x13.longshore.v1.WriteR\x06writes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x124\n" +
@@ -941,7 +1013,12 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\x10downloaded_bytes\x18\x04 \x01(\x03R\x0fdownloadedBytes\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\x06R\x04held\x12\x1b\n" +
 	"\tread_back\x18\x06 \x01(\bR\breadBack\x12\x1b\n" +
-	"\tmost_keys\x18\a \x01(\x03R\bmostKeys\"\xf6\x01\n" +
+	"\tmost_keys\x18\a \x01(\x03R\bmostKeys\x12=\n" +
+	"\bsuspects\x18\b \x03(\v2!.longshore.internal.SuspectExtentR\bsuspects\"q\n" +
+	"\rSuspectExtent\x12\x16\n" +
+	"\x06mirror\x18\x01 \x01(\x05R\x06mirror\x120\n" +
+	"\x06extent\x18\x02 \x01(\v2\x18.longshore.internal.FileR\x06extent\x12\x16\n" +
+	"\x06wanted\x18\x03 \x01(\bR\x06wanted\"\xf6\x01\n" +
 	"\bCompared\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.longshore.internal.TotalsR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x02to\x12\x14\n" +
@@ -993,54 +1070,57 @@ func file_internal_pb_compare_proto_rawDescGZIP() []byte {
 	return file_internal_pb_compare_proto_rawDescData
 }
 
-var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_pb_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_pb_compare_proto_goTypes = []any{
 	(*BackupSource)(nil),    // 0: longshore.internal.BackupSource
 	(*TablePart)(nil),       // 1: longshore.internal.TablePart
 	(*Entries)(nil),         // 2: longshore.internal.Entries
 	(*CompareRequest)(nil),  // 3: longshore.internal.CompareRequest
 	(*CompareResponse)(nil), // 4: longshore.internal.CompareResponse
-	(*Compared)(nil),        // 5: longshore.internal.Compared
-	(*DiffPosition)(nil),    // 6: longshore.internal.DiffPosition
-	(*CheckRequest)(nil),    // 7: longshore.internal.CheckRequest
-	(*CheckResponse)(nil),   // 8: longshore.internal.CheckResponse
-	(*CatchUpRequest)(nil),  // 9: longshore.internal.CatchUpRequest
-	(*HeldPart)(nil),        // 10: longshore.internal.HeldPart
-	(*CatchUpResponse)(nil), // 11: longshore.internal.CatchUpResponse
-	(*CopiedFile)(nil),      // 12: longshore.internal.CopiedFile
-	(*Slice)(nil),           // 13: longshore.internal.Slice
-	(*api.Write)(nil),       // 14: longshore.v1.Write
-	(*Totals)(nil),          // 15: longshore.internal.Totals
+	(*SuspectExtent)(nil),   // 5: longshore.internal.SuspectExtent
+	(*Compared)(nil),        // 6: longshore.internal.Compared
+	(*DiffPosition)(nil),    // 7: longshore.internal.DiffPosition
+	(*CheckRequest)(nil),    // 8: longshore.internal.CheckRequest
+	(*CheckResponse)(nil),   // 9: longshore.internal.CheckResponse
+	(*CatchUpRequest)(nil),  // 10: longshore.internal.CatchUpRequest
+	(*HeldPart)(nil),        // 11: longshore.internal.HeldPart
+	(*CatchUpResponse)(nil), // 12: longshore.internal.CatchUpResponse
+	(*CopiedFile)(nil),      // 13: longshore.internal.CopiedFile
+	(*Slice)(nil),           // 14: longshore.internal.Slice
+	(*api.Write)(nil),       // 15: longshore.v1.Write
 	(*File)(nil),            // 16: longshore.internal.File
+	(*Totals)(nil),          // 17: longshore.internal.Totals
 }
 var file_internal_pb_compare_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.TablePart.want:type_name -> longshore.internal.Entries
 	2,  // 1: longshore.internal.TablePart.was:type_name -> longshore.internal.Entries
-	12, // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
-	13, // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
+	13, // 2: longshore.internal.Entries.files:type_name -> longshore.internal.CopiedFile
+	14, // 3: longshore.internal.Entries.slices:type_name -> longshore.internal.Slice
 	0,  // 4: longshore.internal.CompareRequest.source:type_name -> longshore.internal.BackupSource
 	1,  // 5: longshore.internal.CompareRequest.part:type_name -> longshore.internal.TablePart
-	14, // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
-	5,  // 7: longshore.internal.CompareResponse.result:type_name -> longshore.internal.Compared
-	15, // 8: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
-	15, // 9: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
-	5,  // 10: longshore.internal.DiffPosition.result:type_name -> longshore.internal.Compared
-	0,  // 11: longshore.internal.CheckRequest.source:type_name -> longshore.internal.BackupSource
-	16, // 12: longshore.internal.CheckRequest.extents:type_name -> longshore.internal.File
-	10, // 13: longshore.internal.CatchUpRequest.parts:type_name -> longshore.internal.HeldPart
-	1,  // 14: longshore.internal.HeldPart.part:type_name -> longshore.internal.TablePart
-	14, // 15: longshore.internal.CatchUpResponse.writes:type_name -> longshore.v1.Write
-	3,  // 16: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
-	7,  // 17: longshore.internal.Comparisons.Check:input_type -> longshore.internal.CheckRequest
-	9,  // 18: longshore.internal.Comparisons.CatchUp:input_type -> longshore.internal.CatchUpRequest
-	4,  // 19: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
-	8,  // 20: longshore.internal.Comparisons.Check:output_type -> longshore.internal.CheckResponse
-	11, // 21: longshore.internal.Comparisons.CatchUp:output_type -> longshore.internal.CatchUpResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 6: longshore.internal.CompareResponse.writes:type_name -> longshore.v1.Write
+	6,  // 7: longshore.internal.CompareResponse.result:type_name -> longshore.internal.Compared
+	5,  // 8: longshore.internal.CompareResponse.suspects:type_name -> longshore.internal.SuspectExtent
+	16, // 9: longshore.internal.SuspectExtent.extent:type_name -> longshore.internal.File
+	17, // 10: longshore.internal.Compared.from:type_name -> longshore.internal.Totals
+	17, // 11: longshore.internal.Compared.to:type_name -> longshore.internal.Totals
+	6,  // 12: longshore.internal.DiffPosition.result:type_name -> longshore.internal.Compared
+	0,  // 13: longshore.internal.CheckRequest.source:type_name -> longshore.internal.BackupSource
+	16, // 14: longshore.internal.CheckRequest.extents:type_name -> longshore.internal.File
+	11, // 15: longshore.internal.CatchUpRequest.parts:type_name -> longshore.internal.HeldPart
+	1,  // 16: longshore.internal.HeldPart.part:type_name -> longshore.internal.TablePart
+	15, // 17: longshore.internal.CatchUpResponse.writes:type_name -> longshore.v1.Write
+	3,  // 18: longshore.internal.Comparisons.Compare:input_type -> longshore.internal.CompareRequest
+	8,  // 19: longshore.internal.Comparisons.Check:input_type -> longshore.internal.CheckRequest
+	10, // 20: longshore.internal.Comparisons.CatchUp:input_type -> longshore.internal.CatchUpRequest
+	4,  // 21: longshore.internal.Comparisons.Compare:output_type -> longshore.internal.CompareResponse
+	9,  // 22: longshore.internal.Comparisons.Check:output_type -> longshore.internal.CheckResponse
+	12, // 23: longshore.internal.Comparisons.CatchUp:output_type -> longshore.internal.CatchUpResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_compare_proto_init() }
@@ -1057,7 +1137,7 @@ func file_internal_pb_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_compare_proto_rawDesc), len(file_internal_pb_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

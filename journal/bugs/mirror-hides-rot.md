@@ -6,5 +6,5 @@
 - **Fix.** Files stay with a location that answers wrongly until one of them has been judged there, by the rule that a restore without a mirror uses. The replicas' reports then name the URL, so the leader records it before it seals their shard. The job warns, and `status` doubts that backup. A later check clears only the URL that it has read.
 - **Rejected.** Reporting the first wrong answer would condemn a sound backup for one node's bad path. A proof in the background could end after the job.
 - **Cost.** Each node that meets damage at a location reads those files about six times, once in a job. A restore that meets none is unchanged. The record needs cluster version 7. With `--verify-only` a shard has one replica, so one node's repeated finding is enough for the warning.
-- **Still open.** A comparison, and the coordinator's reading of a manifest, turn to a mirror by other code, which has no such proof.
+- **Elsewhere.** A comparison, and the reading of a manifest, [had the same fault](comparison-hides-rot.md).
 - **Test.** `TestRotThatARestorePassesOverIsNotCalledGood`.

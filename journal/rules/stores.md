@@ -90,4 +90,5 @@ Each rule is followed by the bugs that taught it.
   - [A standby's hold stuck at its mirror](../bugs/standbys-hold-sticks-at-its-mirror.md)
 - **Damage that a job gets round is still reported,** and a record outlives the list of jobs while a guard rests on it.
   - [A restore with a mirror hid the rot that it passed over](../bugs/mirror-hides-rot.md)
+  - [So did a rollback, `diff` and the reading of a manifest](../bugs/comparison-hides-rot.md)
   - [A promotion's guards lapsed after 1,000 jobs](../bugs/promotion-is-forgotten.md)

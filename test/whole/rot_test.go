@@ -75,8 +75,7 @@ func TestRotThatARestorePassesOverIsNotCalledGood(t *testing.T) {
 				s, offsite := newStanding(w, 3, twoTables, "24h"), w.Store.URL("offsite")
 				s.Run("backups", "copy", s.url, offsite)
 				s.rot(s.job().Point)
-				const warning = "damaged files in the copy at "
-				if summary := s.Run("restore", s.url, "--mirror", offsite, flag); !strings.Contains(summary, warning+s.url) || strings.Contains(summary, warning+offsite) {
+				if summary := s.Run("restore", s.url, "--mirror", offsite, flag); !strings.Contains(summary, rotWarning+s.url) || strings.Contains(summary, rotWarning+offsite) {
 					w.Errorf("the summary is %s", summary)
 				}
 				w.Must(s.checkGoodIsSound())

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -44,20 +45,24 @@ func (c *Catalog) LastBackupsDamage() (_ *pb.JobRecord, damage string) {
 // keepRot remembers where a restore has found damage, before it is given another copy to go on from.
 func (c *Catalog) keepRot(job *pb.JobRecord) {
 	if c.header.Version >= DamageVersion && job.TablesFailed > 0 {
-		c.addRot(job, job.URLs())
+		c.addRot(job, job.URLs(), job.Point)
 	}
 }
 
-// noteRot remembers where a restore has found damage that its other copies make up for.
+// noteRot remembers damage that has failed no table.
 func (c *Catalog) noteRot(cmd *pb.NoteRot) {
 	if job := c.jobs[cmd.Job]; job != nil {
-		c.addRot(job, cmd.Urls)
+		c.addRot(job, cmd.Urls, cmp.Or(cmd.Point, job.Point))
 	}
 }
 
-func (c *Catalog) addRot(job *pb.JobRecord, urls []string) {
+// addRot keeps the latest point of those in which rot stands, since that counts against the most backups.
+func (c *Catalog) addRot(job *pb.JobRecord, urls []string, point string) {
+	if job.Rot.GetPoint() > point && slices.ContainsFunc(c.failedReadings(), func(found reading) bool { return found.job == job }) {
+		point = job.Rot.Point
+	}
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(job.Rot.GetUrls(), urls))))
-	job.Rot = &pb.Rot{Urls: all, Point: job.Point, Revision: c.header.Revision}
+	job.Rot = &pb.Rot{Urls: all, Point: point, Revision: c.header.Revision}
 }
 
 // rotStands reports whether a job's rot counts against a backup, which may be nil.
@@ -82,7 +87,11 @@ func (c *Catalog) damageOf(job *pb.JobRecord, failed []reading) string {
 		return job.Backup.Damage
 	}
 	for _, found := range failed {
-		if c.countsAgainst(found, job) {
+		switch {
+		case !c.countsAgainst(found, job):
+		case found.job.Backup != nil:
+			return "damaged files have been found there"
+		default:
 			return fmt.Sprintf("job %s has found damaged files there", found.job.Id)
 		}
 	}

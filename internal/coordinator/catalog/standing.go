@@ -61,7 +61,7 @@ func (c *Catalog) notePrune(cmd *pb.NotePrune) error {
 	}
 	s.LastPrune = cmd.Prune
 	if job := c.backups[cmd.Job]; cmd.Damaged != "" {
-		job.Rot = &pb.Rot{Urls: []string{job.Backup.Request.Url}, Point: cmd.Damaged, Revision: c.header.Revision}
+		c.addRot(job, []string{job.Backup.Request.Url}, cmd.Damaged)
 	}
 	return nil
 }

@@ -184,13 +184,14 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 
 // checkRoot fails unless a store holds the manifest's backup.
 func (m *Manifest) checkRoot(ctx context.Context, store objstore.Store) error {
-	_, err := openPinned(ctx, []objstore.Store{store}, Request{Digest: m.Digest[:], Key: m.key, Point: repository.Choice{ID: m.Point}})
+	_, err := openPinned(ctx, []objstore.Store{store}, 0, Request{Digest: m.Digest[:], Key: m.key, Point: repository.Choice{ID: m.Point}})
 	return err
 }
 
-// openPinned opens the requested backup at the first store. If the request has a digest, the backup must have it,
+// openPinned opens the requested backup at one of its locations' stores. If the request has a digest, the backup must have it,
 // and pages may also come from the other stores.
-func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backup.Backup, error) {
+func openPinned(ctx context.Context, stores []objstore.Store, first int, r Request) (*backup.Backup, error) {
+	stores = slices.Concat(stores[first:], stores[:first])
 	if len(r.Digest) == 0 {
 		store := objstore.Retrying(stores[0])
 		r.Point.URL, _ = objstore.Normalize(r.URL) // the store has reported a bad one
@@ -201,11 +202,21 @@ func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backu
 		return chosen.Backup, err
 	}
 	b, err := backup.OpenWithKey(ctx, fallbackSource{stores, r.Point.ID}, r.Key)
-	if err == nil && !bytes.Equal(r.Digest, b.Digest[:]) {
+	if err != nil {
+		return nil, err
+	} else if !bytes.Equal(r.Digest, b.Digest[:]) {
 		return nil, fmt.Errorf("%w; put the original %s back, name another copy with `longshore job resume ID --from URL`, "+
 			"or cancel the job and restore again", ErrChanged, backup.RootName)
 	}
-	return b, err
+	copies := make([]backup.Source, len(stores))
+	for i := range stores {
+		copies[i] = fallbackSource{stores[i : i+1], r.Point.ID}
+	}
+	return b.WithPagesFrom(copies, func(from int, page backup.Extent) {
+		if r.Suspect != nil {
+			r.Suspect(Suspicion{r.urls()[(first+from)%len(stores)], r.Point.ID, r.Digest, page})
+		}
+	}), nil
 }
 
 // readAny calls read with the backup at each location that has the right root, in the order in which they
@@ -225,7 +236,7 @@ func readAny(ctx context.Context, stores []objstore.Store, r Request, read func(
 		opening.Go(func() {
 			o := opened{index: i, err: context.Canceled} // if it panics
 			defer func() { results <- o }()
-			o.backup, o.err = openPinned(ctx, slices.Concat(stores[i:], stores[:i]), r)
+			o.backup, o.err = openPinned(ctx, stores, i, r)
 		})
 	}
 	failed := make(failure, len(stores))
@@ -247,12 +258,14 @@ type Opener func(url, id string, digest []byte) (*backup.Backup, error)
 
 // Open calls use with the backup that a request names by its digest. It and the points that open gives can be read until use returns.
 func Open(ctx context.Context, r Request, use func(b *backup.Backup, open Opener) error) error {
-	urls := slices.Concat([]string{r.URL}, r.Mirrors)
+	urls := r.urls()
 	stores, closeAll := OpenAll(ctx, urls, objstore.Options{Dial: r.Dial})
 	defer closeAll()
 	return readAny(ctx, stores, r, func(b *backup.Backup) error {
 		return use(b, func(url, id string, digest []byte) (*backup.Backup, error) {
-			return openPinned(ctx, stores[max(0, slices.Index(urls, url)):], Request{Digest: digest, Key: r.Key, Point: repository.Choice{ID: id}})
+			other := r
+			other.Digest, other.Point = digest, repository.Choice{ID: id}
+			return openPinned(ctx, stores, max(0, slices.Index(urls, url)), other)
 		})
 	})
 }

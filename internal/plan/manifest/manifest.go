@@ -42,6 +42,9 @@ type Request struct {
 	Split plan.Options
 	Dial  func(ctx context.Context, network, addr string) (net.Conn, error)
 
+	// Suspect, if set, hears of each page that seems damaged at a location, even if another has it. It needs Digest.
+	Suspect func(Suspicion)
+
 	// SpoolPath, if set, names a file on SpoolFS, in a folder that exists, to hold
 	// the file entries until Close. Manifest.Files needs it.
 	SpoolFS   vfs.FS
@@ -50,6 +53,16 @@ type Request struct {
 	// is read, and the shards count them at their size as tables. That needs a spool.
 	Room int64
 }
+
+// A Suspicion is an extent that one machine has found missing or altered at one location of a backup.
+type Suspicion struct {
+	URL    string
+	Point  string
+	Digest []byte // of the root, or nil if the extent is that of the root itself
+	Extent backup.Extent
+}
+
+func (r Request) urls() []string { return slices.Concat([]string{r.URL}, r.Mirrors) }
 
 // Manifest is the selected part of a backup, validated and split. It is safe for
 // concurrent use.
@@ -86,7 +99,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--first: %w", err)
 	}
-	stores, closeAll := OpenAll(ctx, slices.Concat([]string{r.URL}, r.Mirrors), objstore.Options{Dial: r.Dial})
+	stores, closeAll := OpenAll(ctx, r.urls(), objstore.Options{Dial: r.Dial})
 	defer closeAll()
 	var m *Manifest
 	err = readAny(ctx, stores, r, func(b *backup.Backup) (err error) {

@@ -20,7 +20,7 @@ type Points struct {
 
 // OpenPoints uses the request's locations and key. It sends no request.
 func OpenPoints(ctx context.Context, r Request) *Points {
-	stores, closeAll := OpenAll(ctx, slices.Concat([]string{r.URL}, r.Mirrors), objstore.Options{Dial: r.Dial})
+	stores, closeAll := OpenAll(ctx, r.urls(), objstore.Options{Dial: r.Dial})
 	return &Points{closeAll, stores, r.Key}
 }
 

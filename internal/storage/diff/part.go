@@ -129,6 +129,12 @@ func (p *Pair) Unshared() (extents []backup.Extent) {
 	return slices.DeleteFunc(p.Want.data(differs), func(e backup.Extent) bool { return shared[e.SHA256] })
 }
 
+// names reports whether an extent is one of the part's.
+func (p *Part) names(e backup.Extent) bool {
+	return slices.Contains(p.data(func(backup.File) bool { return true }), e) ||
+		slices.ContainsFunc(p.Files, func(f backup.File) bool { return f.Hashes != nil && *f.Hashes == e })
+}
+
 // data returns what a restore reads of the part's slices, and of some of its entries.
 func (p *Part) data(chosen func(backup.File) bool) (extents []backup.Extent) {
 	for _, f := range p.Files {

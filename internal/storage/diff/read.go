@@ -11,7 +11,19 @@ import (
 )
 
 // Read calls read with one mirror after another, until it succeeds. It fails with [backup.ErrDamaged] only if each of them does.
-func Read[T any](ctx context.Context, c *Comparer, read func(backup.DataReader) (T, error)) (result T, failure error) {
+func Read[T any](ctx context.Context, c *Comparer, read func(backup.DataReader) (T, error)) (T, error) {
+	return readFor(ctx, &reader{Comparer: c}, read)
+}
+
+// A Suspect is an extent that one mirror lacks, or has given wrongly.
+type Suspect struct {
+	Mirror int
+	Extent backup.Extent
+}
+
+// readFor is [Read] for a comparison, which keeps the suspects.
+func readFor[T any](ctx context.Context, r *reader, read func(backup.DataReader) (T, error)) (result T, failure error) {
+	c := r.Comparer
 	first := int(c.preferred.Load())
 	for n := range c.Mirrors {
 		i := (first + n) % len(c.Mirrors)
@@ -21,6 +33,9 @@ func Read[T any](ctx context.Context, c *Comparer, read func(backup.DataReader) 
 		}
 		if err == nil || ctx.Err() != nil {
 			return got, err
+		}
+		if extent, wrong := backup.WrongExtent(err); wrong {
+			r.suspects = append(r.suspects, Suspect{i, extent})
 		}
 		if failure == nil || errors.Is(failure, backup.ErrDamaged) {
 			failure = err
@@ -35,6 +50,8 @@ type reader struct {
 	// The last data file is kept, since two points often share it.
 	last backup.Extent
 	data []byte
+
+	suspects []Suspect
 }
 
 // An openPart is a part whose slices have been read.
@@ -44,7 +61,7 @@ type openPart struct {
 }
 
 func (r *reader) open(ctx context.Context, p *Part) (*openPart, error) {
-	sliced, err := Read(ctx, r.Comparer, func(from backup.DataReader) ([]backup.Change, error) { return from.ReadSlices(ctx, p.Slices) })
+	sliced, err := readFor(ctx, r, func(from backup.DataReader) ([]backup.Change, error) { return from.ReadSlices(ctx, p.Slices) })
 	return &openPart{p, backup.Between(sliced, p.Start, p.End)}, err
 }
 
@@ -139,14 +156,14 @@ func (r *reader) lists(ctx context.Context, extents ...backup.Extent) ([]*backup
 	if len(extents) == 0 {
 		return nil, nil
 	}
-	return Read(ctx, r.Comparer, func(from backup.DataReader) ([]*backup.List, error) { return from.ReadLists(ctx, extents...) })
+	return readFor(ctx, r, func(from backup.DataReader) ([]*backup.List, error) { return from.ReadLists(ctx, extents...) })
 }
 
 // scan visits the pairs of a data file.
 func (r *reader) scan(ctx context.Context, f backup.File, visit func(key, value []byte)) error {
 	if e := f.Extent(); e != r.last {
 		r.last, r.data = backup.Extent{}, nil
-		data, err := Read(ctx, r.Comparer, func(from backup.DataReader) ([]byte, error) { return from.ReadExtent(ctx, e) })
+		data, err := readFor(ctx, r, func(from backup.DataReader) ([]byte, error) { return from.ReadExtent(ctx, e) })
 		if err != nil {
 			return err
 		}

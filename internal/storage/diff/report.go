@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // ResponseBytes is the weight of the writes at which a response ends.
@@ -46,6 +47,9 @@ func Respond(countOnly bool, send func(*pb.CompareResponse) error, compare func(
 	}
 	if err := compare(work); err != nil {
 		return err
+	}
+	for _, s := range work.Suspects {
+		response.Suspects = append(response.Suspects, &pb.SuspectExtent{Mirror: int32(s.Mirror), Extent: repository.ExtentMessage(s.Extent), Wanted: work.Want.names(s.Extent)})
 	}
 	return flush(nil)
 }

@@ -87,6 +87,11 @@ func CheckID(id string) error {
 
 func rootName(id string) string { return "points/" + id + ".json" }
 
+// RootExtent describes the object that holds a point's root, as it is stored.
+func RootExtent(point *backup.Backup) backup.Extent {
+	return backup.Extent{Name: rootName(point.Point.ID), Size: int64(len(point.Root())), SHA256: point.Digest}
+}
+
 // At returns the store as if it held only one point, with its root under [backup.RootName]. With no id, it returns store.
 func At(store Store, id string) Store {
 	if id == "" {

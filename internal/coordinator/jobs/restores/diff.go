@@ -108,7 +108,12 @@ func (rn *Runner) Diff(ctx context.Context, r *api.DiffRequest, send func(*api.D
 	if err := d.respond(first); err != nil {
 		return err
 	}
-	return rn.openComparison(ctx, d.source, found, hold, func(c *comparison) error { return d.run(ctx, c) })
+	found.suspects = new(suspects)
+	err = rn.openComparison(ctx, d.source, found, hold, func(c *comparison) error { return d.run(ctx, c) })
+	if warnings := rn.reportRot(ctx, d.source, found); len(warnings) > 0 {
+		err = cmp.Or(err, d.respond(&api.DiffResponse{Warnings: warnings}))
+	}
+	return err
 }
 
 func (d *differ) respond(response *api.DiffResponse) (err error) {
@@ -150,7 +155,8 @@ func (d *differ) run(ctx context.Context, c *comparison) error {
 		report.Ranges[0].Start, report.Result = d.at.Key, diff.ResultOf(d.at.Result)
 	}
 	work := compareWork(d.pathsTo(c.found), &pb.CompareRequest{Source: c.source, CountOnly: d.r.CountOnly})
-	work.Take = func(part *parts.Part, _ string, response *pb.CompareResponse) ([]byte, error) {
+	work.Take = func(part *parts.Part, node string, response *pb.CompareResponse) ([]byte, error) {
+		c.noteSuspects(node, response)
 		rows, done, err := report.Take(&part.Pair, response)
 		if err != nil {
 			return nil, err

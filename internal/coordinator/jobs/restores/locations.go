@@ -55,6 +55,7 @@ type located struct {
 	atHome     bool
 	unreadable []string            // a sentence for each location that is left out of urls
 	failed     []manifest.Identity // those locations
+	suspects   *suspects           // gets whatever seems damaged as the backup is read, unless it is nil
 }
 
 // locateBackup finds the backup that a request means. If its locations are copies that have the point of an

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,7 +124,10 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 		return nil, nil, err
 	}
 	defer s.end()
-	if err := s.admit(ctx); err != nil {
+	s.found.suspects = new(suspects)
+	err = s.admit(ctx)
+	rot := rn.reportRot(ctx, r, s.found)
+	if s.warnings = append(s.warnings, rot...); err != nil {
 		return nil, nil, err
 	}
 	if r.Follow {
@@ -139,8 +143,8 @@ func (rn *Runner) Submit(ctx context.Context, r *api.RestoreRequest, submitted t
 		} else {
 			response, err = rn.dryRun(ctx, r, s.m, s.found, nil)
 		}
-		if err == nil {
-			response.Warnings = s.warnings
+		if rot = append(rot, rn.reportRot(ctx, r, s.found)...); err == nil {
+			response.Warnings, response.Plan.Notes = s.warnings, append(response.Plan.Notes, slices.Compact(rot)...)
 		}
 		return nil, response, err
 	}
