@@ -46,10 +46,10 @@ func TestABareLFAmongCRLFIsRefusedWithBackslashes(t *testing.T) {
 	}
 }
 
-// checkAppended returns an error if a folder passes as finished, although its later file is an hour younger than its marker.
-func checkAppended(t *testing.T, markedAfter time.Duration) error {
+// checkAppended returns an error if a folder passes as finished, whose marker and second file were written so long after its first.
+func checkAppended(t *testing.T, markedAfter, appendedAfter time.Duration) error {
 	dir := writeFolder(t, map[string]string{"a.csv": "id\n1\n", "b.csv": "id\n2\n", "_SUCCESS": ""})
-	for name, after := range map[string]time.Duration{"a.csv": 0, "_SUCCESS": markedAfter, "b.csv": time.Hour} {
+	for name, after := range map[string]time.Duration{"a.csv": 0, "_SUCCESS": markedAfter, "b.csv": appendedAfter} {
 		if err := os.Chtimes(dir+"/"+name, time.Time{}, time.Unix(1e9, 0).Add(after)); err != nil {
 			t.Fatal(err)
 		}
@@ -65,11 +65,37 @@ func checkAppended(t *testing.T, markedAfter time.Duration) error {
 }
 
 func TestAMarkerOfItsFilesSecondDoesNotVouchForLaterFiles(t *testing.T) {
-	if err := checkAppended(t, 50*time.Millisecond); err != nil {
+	if err := checkAppended(t, 50*time.Millisecond, 5*time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAMarkerWithItsFilesTimeDoesNotVouchForLaterFiles(t *testing.T) {
-	knownbug.Expect(t, "`import` can take a failed append for a finished job", "passes as finished", checkAppended(t, 0))
+func TestAMarkerWithItsFilesTimeDoesNotVouchForFilesAfterAPause(t *testing.T) {
+	for _, appendedAfter := range []time.Duration{61 * time.Second, time.Hour} {
+		if err := checkAppended(t, 0, appendedAfter); err != nil {
+			t.Errorf("after %v: %v", appendedAfter, err)
+		}
+	}
+}
+
+func TestACopyThatBeginsWithTheMarkerAndTakesLongPasses(t *testing.T) {
+	names := []string{"_SUCCESS", "a.csv", "b.csv", "c.csv"}
+	dir := writeFolder(t, map[string]string{names[0]: "", names[1]: "id\n1\n", names[2]: "id\n2\n", names[3]: "id\n3\n"})
+	for i, after := range []int64{0, 0, 40, 3600} {
+		if err := os.Chtimes(dir+"/"+names[i], time.Time{}, time.Unix(1e9+after, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	listing, err := List(t.Context(), []string{dir}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := listing.CheckFinished(); err != nil {
+		t.Error(err)
+	}
+}
+
+// A copy that writes the marker and a small file at once, and then a larger one, leaves the same folder.
+func TestAMarkerWithItsFilesTimeDoesNotVouchForAPromptAppend(t *testing.T) {
+	knownbug.Expect(t, "`import` can take a failed append for a finished job", "passes as finished", checkAppended(t, 0, 5*time.Second))
 }
