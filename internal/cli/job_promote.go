@@ -114,7 +114,7 @@ func summarizePromotion(f *facts, job *api.Job) {
 			"their shards have fewer than three copies of it until `longshore status` shows none short of a copy, so keep the repository until then",
 			units.Some(following.NodesBehind))
 	}
-	if since := following.ReadSinceUnixMs; since > 0 {
+	if since := following.ReadSinceUnixMs; since > 0 && following.Doubt == "" {
 		f.add("Last read", "each pair at most %s before the job ended, so later damage would not show; `longshore verify` reads them all again",
 			span(job.Seconds-float64(since-job.StartedUnixMs)/1000))
 	}

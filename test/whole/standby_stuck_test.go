@@ -24,8 +24,10 @@ func TestAForcedPromotionGivesUpAPointThatFullDisksCannotTake(t *testing.T) {
 		}
 		forced := c.Start("job", "promote", "standby", "--now", "--force")
 		w.Within(30*time.Second, func() error { return c.Start("get", "b", "key", "--timeout", "2s").Err() })
-		if _ = forced.Err(); !strings.Contains(c.Run("job", "show", "standby"), "were lost while it was applied") {
-			w.Errorf("the summary is %s", c.Run("job", "show", "standby"))
+		_ = forced.Err() // the tables differ from their point
+		summary := c.Run("job", "show", "standby")
+		if !strings.Contains(summary, "was given up before it had ended") || strings.Contains(summary, "lost") || strings.Contains(summary, "Last read") {
+			w.Errorf("the summary is %s", summary)
 		}
 	})
 }

@@ -75,10 +75,11 @@ func commitPatch(standby *pb.JobRecord, cmd *pb.ApplyPoint) {
 	}
 }
 
+// losePatch gives up a committed patch, which has lost a file or holds up a forced promotion.
 func (c *Catalog) losePatch(standby *pb.JobRecord) {
 	standby.Following.Files = nil
 	for _, t := range slices.Collect(c.TablesOf(standby)) {
-		c.doubt(t, pb.Doubt_DOUBT_COMPARE, fmt.Sprintf("both copies of some changes of point %s were lost while it was applied", standby.Point))
+		c.doubt(t, pb.Doubt_DOUBT_COMPARE, fmt.Sprintf("the writing of point %s was given up before it had ended", standby.Point))
 	}
 }
 
