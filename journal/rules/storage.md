@@ -9,6 +9,8 @@ Each rule is followed by the bugs that taught it.
 - **Check what a library does with an error.** Pebble ignored a failed read while it divided a file, and dropped one side. Inject a failure into each read and write of a new operation.
   - [One failed read during a drop erased other tables' writes](../bugs/failed-read-in-a-cut.md)
   - [One failed read while a snapshot was installed broke the replica](../bugs/failed-read-in-an-install.md)
+- **Know what a library's options assume.** Those of Pebble's lowest level assume that nothing lies below. Run a fallback on the same data as the usual path.
+  - [A point's deletions were lost with the backup's compression](../bugs/fallback-loses-deletions.md)
 - **Start-up can crash too.** Test a crash and a full disk at every step, including those that recover from the last crash.
   - [A crash during start-up emptied an intact disk](../bugs/crash-in-start-up.md)
   - [A crash or a full disk in mid-restore left a node that never started again](../bugs/torn-list-of-attached-files.md)

@@ -18,6 +18,7 @@ func TestThePlanCountsChangesAtTheirSizeAsTables(t *testing.T) {
 				c.Run("restore", w.Store.URL("b"))
 				c.Run(append([]string{"backup", "--repo", url}, flags...)...)
 				c.Run("load", g.file(w, func() string { return same }))
+				c.Run("delete", g.table(0), "k050") // which the restore reads back
 				c.Run("backup", "--repo", url)
 				c.Machines().Each((*whole.Machine).Kill)
 

@@ -174,6 +174,7 @@ func (e *Engine) openData(fresh bool) error {
 	}
 	e.fastOptions = options.MakeWriterOptions(0, data.TableFormat())
 	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
+	e.tableOptions.WritingToLowestLevel = false // or else readers would pass over a table's deletions, although it may lie above others
 	e.readerOptions = options.MakeReaderOptions()
 	return nil
 }

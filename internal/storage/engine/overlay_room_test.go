@@ -34,3 +34,34 @@ func TestChangesGetTheCompressionThatKeepsThemWithinTheirPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionsHideKeysWithEitherCompression(t *testing.T) {
+	t.Parallel()
+	data := textTable(300, 1000)
+	sorted := slices.Sorted(maps.Keys(data))
+	for planned, wantPasses := range map[int64]int{0: 2, 1 << 30: 1} {
+		e, passes, want := openSwept(t, vfs.NewMem()), 0, maps.Clone(data)
+		lease := must(e.Claim(keys.TableSpan(1)))
+		overlay := func(planned int64, deleted func(i int) bool) error {
+			return lease.Overlay(planned, space.Loads, func(add func(*backup.Record) error) (err error) {
+				passes++
+				for i := 0; i < len(sorted) && err == nil; i++ {
+					r := backup.Record{Key: []byte(sorted[i]), Deleted: deleted(i)}
+					if r.Deleted {
+						delete(want, sorted[i])
+					} else {
+						r.Value = []byte(data[sorted[i]])
+					}
+					err = add(&r)
+				}
+				return err
+			})
+		}
+		check(t, overlay(1<<30, func(int) bool { return false }))
+		passes = 0
+		check(t, overlay(planned, func(i int) bool { return i%3 == 0 }))
+		if expect(t, lease, want); passes != wantPasses {
+			t.Errorf("%d planned bytes took %d passes", planned, passes)
+		}
+	}
+}
