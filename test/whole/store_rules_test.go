@@ -19,6 +19,19 @@ type storeRule func(*http.Request) (status int, code string)
 
 // ruledURL returns the URL of a prefix in the world's store, behind a gateway that adds a rule.
 func ruledURL(w *whole.World, prefix string, rule storeRule) string {
+	return gatewayURL(w, prefix, func(store http.Handler) http.Handler {
+		return http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+			if status, code := rule(r); status != 0 {
+				http.Error(reply, "<Error><Code>"+code+"</Code></Error>", status)
+				return
+			}
+			store.ServeHTTP(reply, r)
+		})
+	})
+}
+
+// gatewayURL returns the URL of a prefix in the world's store, behind a gateway.
+func gatewayURL(w *whole.World, prefix string, gateway func(store http.Handler) http.Handler) string {
 	direct, err := url.Parse(w.Store.URL(prefix))
 	w.Must(err)
 	endpoint, err := url.Parse(direct.Query().Get("endpoint"))
@@ -27,15 +40,7 @@ func ruledURL(w *whole.World, prefix string, rule storeRule) string {
 	proxy := httputil.NewSingleHostReverseProxy(endpoint)
 	proxy.Transport = &http.Transport{DialContext: program.Dial}
 	listener := program.Listen(9000)
-	go func() {
-		_ = http.Serve(listener, http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) { // its listener never fails
-			if status, code := rule(r); status != 0 {
-				http.Error(reply, "<Error><Code>"+code+"</Code></Error>", status)
-				return
-			}
-			proxy.ServeHTTP(reply, r)
-		}))
-	}()
+	go func() { _ = http.Serve(listener, gateway(proxy)) }() // its listener never fails
 	return strings.Replace(w.Store.URL(prefix), endpoint.Host, listener.Addr().String(), 1)
 }
 
