@@ -29,6 +29,7 @@ type Listing struct {
 	outside map[string]bool           // the folders, by path or URL, that checkEnclosing has passed
 	// unmarked is the first of the folders' files that no marker covers, if any.
 	unmarked string
+	absent   string // the first file of which a folder has only the checksum
 }
 
 // A folder is a directory or a prefix, as it was when it was listed.
@@ -72,7 +73,10 @@ func (l *Listing) Close() {
 
 // CheckFinished fails unless the job that wrote each folder has marked it. The whole files of a job that was killed look like a smaller table.
 func (l *Listing) CheckFinished() error {
-	if l.unmarked == "" {
+	if l.absent != "" {
+		return fmt.Errorf("%s is missing although its .crc file is there, as in a copy that was cut short; "+
+			"copy the folder again, or if you know that it is whole, pass --assume-finished", l.absent)
+	} else if l.unmarked == "" {
 		return nil
 	}
 	return fmt.Errorf("no _SUCCESS file shows that the job which wrote %s has finished, so its folder may lack rows; "+
@@ -296,6 +300,9 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 	for _, name := range markedFiles(entries, f.entries) {
 		finished[name] = true
 	}
+	if name := absentFile(entries); name != "" && l.absent == "" {
+		l.absent = input(objstore.Entry{Name: name}).Name
+	}
 	for _, e := range f.entries {
 		in := input(e)
 		in.finished = finished[e.Name]
@@ -310,7 +317,7 @@ func (l *Listing) addFolder(ctx context.Context, f folder, input func(objstore.E
 
 var (
 	// unfinishedName matches what Hadoop's and Spark's writers, and programs that download, keep until they are done.
-	unfinishedName = regexp.MustCompile(`^(_temporary|__magic.*|\.spark-staging-.*|\.hive-staging.*|.*\._COPYING_)$`)
+	unfinishedName = regexp.MustCompile(`^(_temporary|__magic.*|\.spark-staging-.*|\.hive-staging.*|.*\._COPYING_|.*\.[0-9a-z]{8}\.partial|.*_\.gstmp)$`)
 	// tableLogName matches the logs of Delta Lake, Hudi, Spark's streaming and Iceberg. Their folders keep files that are no longer in the table.
 	tableLogName = regexp.MustCompile(`^(_delta_log|\.hoodie|_spark_metadata|.*\.metadata\.json)$`)
 )

@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -11,6 +12,9 @@ import (
 
 // jobID matches the id that Spark puts into the names of all files of one job.
 var jobID = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+
+// checksumName matches the file in which Hadoop keeps the checksum of another beside it.
+var checksumName = regexp.MustCompile(`^\.(.+)\.crc$`)
 
 // longPause is longer than a copy is taken to need for its next file.
 const longPause = time.Minute
@@ -66,6 +70,24 @@ func markedFiles(entries, files []objstore.Entry) (names []string) {
 		}
 	}
 	return names
+}
+
+// absentFile returns a data file that a folder's entries lack although they have Hadoop's checksum of it, or "".
+// A copy in order of name brings the marker and all checksums before any data.
+func absentFile(entries []objstore.Entry) string {
+	present := map[string]bool{}
+	for _, e := range entries {
+		present[e.Name] = true
+	}
+	for _, e := range entries {
+		folder, base := path.Split(e.Name)
+		if found := checksumName.FindStringSubmatch(base); found != nil {
+			if name := folder + found[1]; !present[name] && !slices.ContainsFunc(strings.Split(name, "/"), isHidden) {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 func second(unixNanos int64) int64 { return time.Unix(0, unixNanos).Unix() }
