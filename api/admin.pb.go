@@ -3160,6 +3160,9 @@ type ControlJobRequest struct {
 	Force bool `protobuf:"varint,705,opt,name=force,proto3" json:"force,omitempty"`
 	// With ACTION_PROMOTE: go ahead although only copies of the repository can be read, which may lag.
 	FromCopy bool `protobuf:"varint,706,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
+	// With ACTION_PROMOTE: this is a planned move, so wait for a point that the source took while it was frozen.
+	// It is ignored before cluster version 7, so check Following.frozen afterwards.
+	Frozen bool `protobuf:"varint,707,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
 	Discard bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`
 	// With `from`, as in RestoreRequest.
@@ -3285,6 +3288,13 @@ func (x *ControlJobRequest) GetForce() bool {
 func (x *ControlJobRequest) GetFromCopy() bool {
 	if x != nil {
 		return x.FromCopy
+	}
+	return false
+}
+
+func (x *ControlJobRequest) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
 	}
 	return false
 }
@@ -6869,7 +6879,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\xac\x05\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xc5\x05\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -6885,7 +6895,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03now\x18\xbc\x05 \x01(\bR\x03now\x12\x1d\n" +
 	"\trehearsal\x18\xbd\x05 \x01(\bR\trehearsal\x12\x15\n" +
 	"\x05force\x18\xc1\x05 \x01(\bR\x05force\x12\x1c\n" +
-	"\tfrom_copy\x18\xc2\x05 \x01(\bR\bfromCopy\x12\x19\n" +
+	"\tfrom_copy\x18\xc2\x05 \x01(\bR\bfromCopy\x12\x17\n" +
+	"\x06frozen\x18\xc3\x05 \x01(\bR\x06frozen\x12\x19\n" +
 	"\adiscard\x18\xbe\x05 \x01(\bR\adiscard\x12;\n" +
 	"\x19allow_missing_revocations\x18\x82\x06 \x01(\bR\x17allowMissingRevocations\"\xbb\x01\n" +
 	"\x06Action\x12\x16\n" +

@@ -41,7 +41,7 @@ func (env *environment) demoSwitch(ctx context.Context, old *rig.Rig) (err error
 	began := time.Now()
 	run(old, "freeze")
 	run(old, "backup", "--repo", repo, "--plaintext")
-	run(next, "job", "promote", "standby")
+	run(next, "job", "promote", "standby", "--frozen")
 	outage := time.Since(began).Seconds()
 	if err != nil {
 		return err

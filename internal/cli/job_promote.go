@@ -24,12 +24,15 @@ func newJobPromoteCommand(env *environment) *cobra.Command {
 The standby first takes the repository over, so that the old cluster can add no more points, and this one's
 next backup needs no flag. A rehearsal takes nothing over, and nor does a standby of only some tables.
 A standby that can read only a copy of the repository needs --from-copy, since the copy may lag.
+In a planned move, --frozen waits for a point that the source took while frozen.
 If the store is lost too, --now opens the last point that the standby has applied.`,
-		Example: "  longshore job promote standby\n  longshore job promote standby --now\n  longshore job promote drill --rehearsal",
+		Example: "  longshore job promote standby\n  longshore job promote standby --frozen\n  longshore job promote standby --now\n  longshore job promote drill --rehearsal",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if request.Force && !request.Now {
 				return usagef("--force needs --now")
+			} else if request.Frozen && request.Now {
+				return usagef("--frozen waits for the source's last point, so it cannot go with --now")
 			}
 			return follow.check()
 		},
@@ -39,15 +42,29 @@ If the store is lost too, --now opens the last point that the standby has applie
 			if err != nil {
 				return err
 			}
-			return env.follow(ctx, a, job, follow)
+			if err := env.follow(ctx, a, job, follow); err != nil || !request.Frozen || follow.detach && !job.Ended() {
+				return err
+			}
+			return checkOpenedFrozen(ctx, a, job.Id)
 		}),
 	}
 	command.Flags().BoolVar(&request.Now, "now", false, "ask no store, and open the last point that the standby has applied")
 	command.Flags().BoolVar(&request.Force, "force", false, "with --now, open the tables even if some may not be at that point")
 	command.Flags().BoolVar(&request.Rehearsal, "rehearsal", false, "this is a drill: leave the repository to its owner")
 	command.Flags().BoolVar(&request.FromCopy, "from-copy", false, "if only copies of the repository can be read, open their newest point and take the first over")
+	command.Flags().BoolVar(&request.Frozen, "frozen", false, "this is a planned move: open only a point that the source took while frozen")
 	follow.add(command)
 	return command
+}
+
+// checkOpenedFrozen is for a promotion that may not have waited: one that had ended before, or came before cluster version 7.
+func checkOpenedFrozen(ctx context.Context, a *admin, id string) error {
+	job, err := await(ctx, a, a.GetJob, &api.GetJobRequest{Id: id})
+	if err == nil && !job.Following.GetFrozen() {
+		return fmt.Errorf("job %s has opened point %s, at which the source was not frozen, so later writes may be missing; keep the applications on the source",
+			printable(id), printable(job.Point))
+	}
+	return err
 }
 
 // standbySteps words the phases in which a standby has no count of bytes.

@@ -83,8 +83,10 @@ var introduced = map[protoreflect.FullName]uint32{
 	"longshore.internal.StepRewind.note_progress": 7,
 	"longshore.internal.Rewind.progress":          7,
 
-	"longshore.v1.ControlJobRequest.from_copy": 7,
-	"longshore.internal.Following.from_copy":   7,
+	"longshore.v1.ControlJobRequest.from_copy":   7,
+	"longshore.internal.Following.from_copy":     7,
+	"longshore.v1.ControlJobRequest.frozen":      7,
+	"longshore.internal.Following.awaits_freeze": 7,
 
 	"longshore.internal.ExchangeLate.absent": 7,
 }

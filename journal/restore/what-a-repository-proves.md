@@ -27,8 +27,19 @@ The options were weighed by reasoning, and only the chosen ones were built.
 
 ## A replica at the source's own URL
 
-Take two worlds. In one, the standby reads the real repository, and the source is lost just after point P. In the other, it reads a replica that stopped at P before the standby first looked, while the source froze and added a later point.
-The standby has the same URL, gets the same objects, and is given the same command. A failover must open P in the first world with no further step, so it opens P in the second. Only the operator knows that a freeze was meant, and so the manual's move has them check the `Source` line before clients move.
+No rule can make the plain commands `freeze`, `backup --repo` and `job promote` safe here, since no process can tell that it must refuse. Take three worlds.
+
+1. The standby reads a replica that stopped at point P before the standby first looked. The source freezes and adds a later point.
+2. The standby reads the real repository, and the source was lost just after P, before the standby first looked.
+3. The source freezes and adds that point, and has no standby, as before a move by plain restore. A standby that may not write looks the same to it.
+
+The standby has the same URL, objects and command in 1 and 2, and it has neither the source's address nor its credentials. A failover must open P in 2 with no further step, so it opens P in 1.
+The source has the same disks, objects and commands in 1 and 3. It must succeed in 3, so it does in 1.
+
+Nor does it help to demand either a frozen point or a sign that the source has stopped. A lost source sends no sign but silence, and a replica that has stopped is as silent, for any length of time. Waiting for the next point that is due would only add that wait to every failover.
+
+So one of the commands must differ, and it may not be the failover's. The manual's move now passes `job promote --frozen`, which takes nothing over and opens nothing until the standby has a point that was taken while frozen. That replaces a check by eye, which came after the tables had opened.
+It still accepts a replica that stopped during an earlier freeze. Only the id of the last point would rule that out, and every move would then need a script to carry it from one command to the next.
 
 Two rules would catch some replicas. Both were weighed by reasoning, and neither was built.
 

@@ -363,7 +363,7 @@ func (c *Catalog) controlStandby(job *pb.JobRecord, r *api.ControlJobRequest) er
 			"or if that is lost, add --force to open them as they are", job.Id, f.Doubt)
 	case promote:
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
-		f.FromCopy = r.FromCopy
+		f.FromCopy, f.AwaitsFreeze = r.FromCopy, r.Frozen
 		if f.Stage, f.Now, f.Rehearsal, f.Promotions = pb.Following_CATCHING_UP, r.Now, r.Rehearsal, f.Promotions+1; r.Force && !Patching(job) {
 			c.beginEnd(job, pb.Following_OPENING)
 		}

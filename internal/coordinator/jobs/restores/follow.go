@@ -232,13 +232,17 @@ func (f *follower) promote(ctx context.Context, newest located) error {
 	}
 	state := f.job.Following
 	lacks := state.Frozen && !state.Rehearsal && lacksSelected(f.job)
+	early := state.AwaitsFreeze && !state.Frozen
 	switch claims := catalog.TakesOver(f.job) && !f.goal.unclaimed; {
 	case !newest.atHome && !state.Rehearsal && !f.mayUseCopy():
 		return notAtHome(f.job)
 	case !newest.atHome && !state.Rehearsal && !restore.FollowsCopies(f.job): // so that the summary claims no more than a copy
 		return f.advance(&pb.StepStandby{Step: &pb.StepStandby_Copies{Copies: &pb.Urls{Urls: f.job.URLs()}}})
-	case lacks && newest.point != f.whole:
+	case (lacks || early) && newest.point != f.whole:
 		return f.fetch(newest)
+	case early:
+		return fmt.Errorf("the source was not frozen at point %s, the newest that the standby can read; "+
+			"freeze it and add a point, or let a lagging copy catch up, or "+advice, f.job.Point, f.job.Id, "")
 	case lacks:
 		return fmt.Errorf("the source was frozen for a move, but point %s is partial and lacks some of its tables; add a whole point, or "+advice, f.job.Point, f.job.Id, " --now")
 	case claims && state.Claimed < state.Promotions:

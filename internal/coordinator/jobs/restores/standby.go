@@ -18,7 +18,7 @@ import (
 
 // This file has what operators do with a standby. The catalog's standbys.go says what a standby is.
 
-// fromCopyVersion is the first cluster version whose catalog records that a promotion may use a copy.
+// fromCopyVersion is the first cluster version whose catalog records that a promotion may use a copy, or needs a frozen point.
 const fromCopyVersion = 7
 
 // checkFollowable refuses a backup that no standby can apply.
@@ -120,11 +120,12 @@ func checkFollows(job *pb.JobRecord, r *api.RestoreRequest) error {
 // ControlStandby promotes, cancels or steers a standby. It waits for the tables to be gone after a discard, and for nothing else.
 func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) error {
 	promote, cancel := r.Action == api.ControlJobRequest_ACTION_PROMOTE, r.Action == api.ControlJobRequest_ACTION_CANCEL
-	if r.RateLimit < 0 || (r.Now || r.Rehearsal || r.FromCopy) && !promote || r.Force && !r.Now || r.Discard && !cancel {
+	if r.RateLimit < 0 || (r.Now || r.Rehearsal || r.FromCopy || r.Frozen) && !promote || r.Force && !r.Now || r.Frozen && r.Now || r.Discard && !cancel {
 		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
 	}
 	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard}
 	control.FromCopy = r.FromCopy && rn.Versions.InUse() >= fromCopyVersion
+	control.Frozen = r.Frozen && rn.Versions.InUse() >= fromCopyVersion
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
 		var err error
 		_, was := rn.Snapshot(job)
