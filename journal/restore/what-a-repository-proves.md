@@ -21,7 +21,7 @@ The options were weighed by reasoning, and only the chosen ones were built.
 
 - **One URL with two meanings.** The same path on two machines, or a host's name that leads to two stores, passes as the home. So does the home after another program has put back an old copy. Only the owner can tell, and it refuses a time if it remembers adding a later point there.
 - **An owner that has not taken over yet.** Until it does, the repository is byte for byte one whose old owner still serves. Only the promoted cluster can tell, and it refuses that owner's times until the history shows its own term after the promotion's point.
-- **A replica, while the source runs an earlier release.** The sixth's terms have no digest of the profile, and the fifth's none of the URL, so a promotion cannot tell. To refuse would add a step to every failover from those releases, so `restore --follow` warns.
+- **A replica, while the source runs an earlier release.** The sixth's terms have no digest of the profile, and the fifth's none of the URL, so a replica that stopped at some point equals the repository of a source that was lost there, as in the worlds below. To refuse would add a step to every failover from those releases, so `restore --follow` warns.
 - **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.
 - **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. A file beside the catalog could mark disks that are copied between that start and `upgrade finish`; it was not built, since that step closes the gap. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
 
