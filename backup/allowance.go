@@ -18,7 +18,7 @@ const (
 	keptOfTable, keptOfFile, keptOfEdit, keptOfSliceLine, keptOfSlice, keptOfRange = 128, 8, 48, 8, 96, 160
 
 	// maxRootObjects is more than the references to pages that fit in a root.
-	maxRootObjects = maxRootSize / 64
+	maxRootObjects = MaxRootSize / 64
 )
 
 // An allowance keeps a few small pages from taking any amount of memory, by what they decompress to or by being named again and again.

@@ -92,7 +92,7 @@ func readRoot(ctx context.Context, src Source) ([]byte, error) {
 		)
 		for i := range copies {
 			reads.Go(func() (err error) {
-				copies[i], err = readObject(ctx, src, RootName, 64<<10, maxRootSize)
+				copies[i], err = readObject(ctx, src, RootName, 64<<10, MaxRootSize)
 				return err
 			})
 		}

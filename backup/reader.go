@@ -84,8 +84,8 @@ func fetchRoot(ctx context.Context, src Source) ([]byte, error) {
 		return nil, fmt.Errorf("found no backup; check the URL and that the backup finished: %w", err)
 	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", RootName, err)
-	case len(data) > maxRootSize:
-		return nil, invalid("%s is larger than the limit of %d bytes", RootName, maxRootSize)
+	case len(data) > MaxRootSize:
+		return nil, invalid("%s is larger than the limit of %d bytes", RootName, MaxRootSize)
 	}
 	return data, nil
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+// MaxRootSize is the most bytes that a backup's root may have.
+const MaxRootSize = 16 << 20
+
 const (
 	// RootName is the object whose presence makes a backup whole.
 	RootName = "manifest.json"
@@ -19,7 +22,6 @@ const (
 	Version = 2
 
 	formatName     = "longshore-backup"
-	maxRootSize    = 16 << 20
 	maxPageSize    = 4 << 20 // both stored and decompressed
 	maxPageEntries = 16384
 	// maxCount bounds every count and size, and every sum of them, so that no
@@ -140,8 +142,8 @@ func (r *root) encode(key *Key) ([]byte, error) {
 		return nil, err
 	}
 	data, err := json.Marshal(r, jsontext.WithIndent(" "), json.Deterministic(true))
-	if data = seal(append(data, '\n'), key); len(data) > maxRootSize {
-		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
+	if data = seal(append(data, '\n'), key); len(data) > MaxRootSize {
+		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, MaxRootSize)
 	}
 	return data, err
 }

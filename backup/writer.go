@@ -48,7 +48,7 @@ func ParseDataName(name string) (id string, n int64, ok bool) {
 // CheckAbsent returns nil if src has no root, and [ErrExists] if it holds a backup.
 // Anything else under the root's name, which may be a gateway's page, is another error.
 func CheckAbsent(ctx context.Context, src Source) error {
-	data, err := readObject(ctx, src, RootName, 0, maxRootSize)
+	data, err := readObject(ctx, src, RootName, 0, MaxRootSize)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -89,7 +89,7 @@ func stillHolds(ctx context.Context, sink Sink, name, text string) bool {
 	if !ok {
 		return false
 	}
-	data, err := readObject(ctx, src, name, 0, maxRootSize)
+	data, err := readObject(ctx, src, name, 0, MaxRootSize)
 	return err == nil && string(data) == text
 }
 

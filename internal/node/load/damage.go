@@ -115,7 +115,7 @@ func (l *Loader) checkRoot(ctx context.Context, at *location, order *pb.JobOrder
 	}
 	defer func() { _ = body.Close() }()
 	sum := sha256.New()
-	if _, err := io.Copy(sum, body); err != nil {
+	if _, err := io.Copy(sum, io.LimitReader(body, backup.MaxRootSize+1)); err != nil {
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), order.Digest) {

@@ -197,7 +197,7 @@ func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Value
 	if _, err := fmt.Sscan(query.Get("offset")+" "+query.Get("size"), &f.Offset, &f.Size); err != nil {
 		return false, err
 	}
-	switch size, sum, err := hashStored(ctx, repository.AsObject(store, f, key), f.Name); {
+	switch size, sum, err := hashStored(ctx, repository.AsObject(store, f, key), f.Name, f.Size+1); {
 	case err == nil && size == f.Size && sum == query.Get("sha256"):
 		return true, nil
 	case err == nil || missing(err) || errors.Is(err, objstore.ErrOutOfRange):
@@ -207,13 +207,14 @@ func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Value
 	}
 }
 
-func hashStored(ctx context.Context, store objstore.Store, name string) (int64, string, error) {
+// hashStored returns the size and hash of an object's first bytes, up to most.
+func hashStored(ctx context.Context, store objstore.Store, name string, most int64) (int64, string, error) {
 	body, err := objstore.Retrying(store).Get(ctx, name)
 	if err != nil {
 		return 0, "", err
 	}
 	defer func() { _ = body.Close() }()
 	sum := sha256.New()
-	size, err := io.Copy(sum, body)
+	size, err := io.Copy(sum, io.LimitReader(body, most))
 	return size, hex.EncodeToString(sum.Sum(nil)), err
 }

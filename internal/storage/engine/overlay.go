@@ -87,6 +87,7 @@ func (s *recordSums) add(r *backup.Record) {
 	}
 }
 
+// sumStaged adds up the records that Pebble's readers will find in a table.
 func (e *Engine) sumStaged(path string, sums *recordSums) error {
 	file, err := e.fs.Open(path)
 	if err != nil {
@@ -100,7 +101,7 @@ func (e *Engine) sumStaged(path string, sums *recordSums) error {
 	if err != nil {
 		return err
 	}
-	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	iter, err := reader.NewIter(block.IterTransforms{HideObsoletePoints: true}, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return errors.Join(err, reader.Close())
 	}
