@@ -3,8 +3,6 @@ package whole_test
 import (
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -57,22 +55,14 @@ func loseANodeBesideAFullDisk(w *whole.World) error {
 		deletes.Go(func() { failed[i] = users.Delete(c.Context(), table, key(i, "-gone")) })
 	}
 	deletes.Wait()
-	leaderless := func() error {
+	w.Within(10*time.Second, func() error {
 		for _, s := range listShards(c) {
 			if s.Leader == "" {
 				return fmt.Errorf("shard %d has no leader: %s", s.Id, s.Note)
 			}
 		}
 		return nil
-	}
-	for began := time.Now(); leaderless() != nil && time.Since(began) < 10*time.Second; {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if log, _ := os.ReadFile(full.LogFile); strings.Contains(string(log), "no space left") { // about one run in 30
-		knownbug.Expect(w, "A small disk can fill so far that its node's writes stall", "has no leader", leaderless())
-	} else {
-		w.Must(leaderless())
-	}
+	})
 
 	full.ResizeDisk(1<<30, 0)
 	dead.Start()

@@ -81,12 +81,13 @@ type Disk struct {
 	syncedNotes   int64 // how many of them are known to be durable
 	logPosition   logPosition
 
-	size           int64        // of the smallest volume, when the disk was opened
-	measureData    func() int64 // nil if the disk stores no tables
-	dataBytes      atomic.Int64 // what it last returned
-	largestFile    atomic.Int64 // the length of the largest pack of this run
-	journaled      atomic.Int64 // bytes written to the databases' journals since they were opened
-	memTableMemory int64        // the largest memtable that the memory allows, or 0 where no client writes
+	size           int64           // of the smallest volume, when the disk was opened
+	measureData    func() int64    // nil if the disk stores no tables
+	startFlush     func(data bool) // Engine.flushSoon, or nil if the disk stores no tables
+	dataBytes      atomic.Int64    // what it last returned
+	largestFile    atomic.Int64    // the length of the largest pack of this run
+	journaled      atomic.Int64    // bytes written to the databases' journals since they were opened
+	memTableMemory int64           // the largest memtable that the memory allows, or 0 where no client writes
 
 	awaited      atomic.Pointer[volume] // the volume on which the probe is working
 	state        atomic.Int32           // a DiskState

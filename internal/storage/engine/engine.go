@@ -121,7 +121,7 @@ func Open(cfg Config) (*Engine, error) {
 	e.Disk = newDisk(cfg)
 	e.deleteTurns = make(chan struct{}, max(leastDeleteTurns, limits.Memory()/memoryPerDeleteTurn))
 	e.copyTurns = make(chan struct{}, max(limits.Cores()/2, 1))
-	e.memTableMemory = memTableMemory(limits.Memory(), cfg.CacheSize)
+	e.memTableMemory, e.startFlush = memTableMemory(limits.Memory(), cfg.CacheSize), e.flushSoon
 	if err := e.open([]string{packDir, dataDir, logDir}, CheckpointDir, e.openData); err != nil {
 		e.cancel()
 		return nil, err

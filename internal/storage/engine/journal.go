@@ -58,6 +58,7 @@ type journalFile struct {
 	fs              databaseFS
 	dir             string
 	written, synced journalNote
+	outgrown        bool // it has asked for its memtable to be flushed
 }
 
 func (f *journalFile) Write(p []byte) (int, error) {
@@ -66,7 +67,12 @@ func (f *journalFile) Write(p []byte) (int, error) {
 	if err == nil {
 		f.written.sum, f.written.length = sum, f.written.length+int64(n)
 	}
-	return n, f.fs.disk.explainFatal(err)
+	d := f.fs.disk
+	if d.outgrows(f.fs.volume, f.written.length) && !f.outgrown && isWriteAheadLog(f.written.name) && d.startFlush != nil && d.opened.Load() {
+		f.outgrown = true
+		d.startFlush(f.fs.noted)
+	}
+	return n, d.explainFatal(err)
 }
 
 func (f *journalFile) Sync() error     { return f.fs.disk.explainFatal(f.sync(f.File.Sync)) }

@@ -28,7 +28,32 @@ func memTableMemory(memory, cache int64) int64 {
 // memTableLimit returns the size to which a memtable may grow.
 func (d *Disk) memTableLimit(usual int64) int64 {
 	large := min(d.memTableMemory, d.size/diskPerLargeMemTable)
-	return min(max(usual, large), max(d.size/diskPerMemTable, leastMemTableSize))
+	return min(max(usual, large), memTableShare(d.size))
+}
+
+// memTableShare returns the most that a memtable may hold on a volume of some size.
+func memTableShare(size int64) int64 { return max(size/diskPerMemTable, leastMemTableSize) }
+
+// outgrows reports whether a write-ahead log of some length holds more than its memtable's share of a volume that has shrunk.
+// A database's limit is fixed when it opens, but a quota can be lowered, and volumes in a pool shrink as their neighbours grow.
+func (d *Disk) outgrows(v *volume, length int64) bool {
+	share := memTableShare(v.size.Load())
+	return share < memTableShare(d.size) && length > share
+}
+
+// flushSoon has the data database, or else the log database, begin a new memtable. It does not block.
+func (e *Engine) flushSoon(data bool) {
+	go func() {
+		if e.enter() != nil {
+			return
+		}
+		defer e.leave()
+		db := e.db
+		if data {
+			db = e.data
+		}
+		_, _ = db.AsyncFlush() // only a read-only database refuses
+	}()
 }
 
 // memTableGrowth bounds how much more three memtables may hold than with the usual limits. The reserve grows by that,

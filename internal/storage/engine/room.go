@@ -95,12 +95,14 @@ func (d *Disk) LogVolumeSize() int64 {
 func (d *Disk) measure(v *volume) (space.Usage, error) {
 	usage, err := d.fs.GetDiskUsage(v.dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
-		return space.Usage{Total: math.MaxInt64 >> 16}, nil
+		usage, err = vfs.DiskUsage{AvailBytes: math.MaxInt64 >> 16}, nil
 	}
 	if err != nil {
 		return space.Usage{}, fmt.Errorf("measure free space in %s: %w", v.dir, err)
 	}
-	return d.countInodes(v, space.Usage{Total: int64(usage.UsedBytes + usage.AvailBytes), Used: int64(usage.UsedBytes)}), nil
+	total := int64(usage.UsedBytes + usage.AvailBytes)
+	v.size.Store(total)
+	return d.countInodes(v, space.Usage{Total: total, Used: int64(usage.UsedBytes)}), nil
 }
 
 // CheckRoom fails with ErrDiskFull if size more bytes would take the disk past limit.

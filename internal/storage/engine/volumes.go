@@ -30,6 +30,7 @@ var ErrNotMounted = errors.New("its volume may not be mounted")
 type volume struct {
 	dir      string       // the first of them, which also holds the volume's reserve and its probe
 	bulk     bool         // it holds tables, packs or checkpoints
+	size     atomic.Int64 // as last measured
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
 	answers  atomic.Int64 // counts its writes and syncs that have returned
 	written  atomic.Int64 // counts the bytes of those writes
