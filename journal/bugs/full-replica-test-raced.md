@@ -13,3 +13,6 @@ In CI's log, b first tried to reach the new c after its power was off.
 **Proof.** With b's connections to c held back, the test failed at once, with the same log. With a's held back, it passed.
 
 **Fix.** It waits until c names just a. So b has answered, and the rest is as before. It still fails if a replica that goes on without its data forgets the answers that it had, which is the bug that it is for.
+
+**A second race,** seen once while the tests of full disks were repeated. `TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete` and the test beside it killed a leader, and sent a delete in the same instant.
+If the client had yet to read the end of its connection, the outcome was rightly unknown. They now let 10 ms of simulated time pass first.

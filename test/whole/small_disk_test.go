@@ -12,6 +12,13 @@ import (
 	"github.com/longshore-db/longshore/test/whole"
 )
 
+// killNoticeably lets clients see that a machine's connections have closed. A write that is sent on one before then
+// rightly fails with an unknown outcome.
+func killNoticeably(m *whole.Machine) {
+	m.Kill()
+	time.Sleep(10 * time.Millisecond)
+}
+
 // A put takes four times its size for a while, so the small disk cannot log the value, although it is not full.
 func TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete(t *testing.T) {
 	for _, role := range []string{"leader", "follower"} {
@@ -34,7 +41,7 @@ func TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete(t *testing.T) {
 					users, value := c.Client(client.WithTimeout(20*time.Second)), randomBytes(4<<20)
 					w.Must(users.Put(c.Context(), "t", []byte("large"), value))
 					time.Sleep(15 * time.Second)
-					others[0].Kill()
+					killNoticeably(others[0])
 					w.Must(users.Delete(c.Context(), "t", []byte("other")))
 					if got, err := users.Get(c.Context(), "t", []byte("large")); err != nil || !bytes.Equal(got, value) {
 						w.Fatalf("the value reads as %d other bytes: %v", len(got), err)
@@ -76,7 +83,7 @@ func TestASmallDiskHoldsUpNoDeleteAfterAValueThatOnlyJustFits(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		w.Must(users.Put(c.Context(), data.TableName(1), []byte("large"), randomBytes(5<<20)))
 		time.Sleep(10 * time.Second)
-		c.Machine(shards[1].Leader).Kill()
+		killNoticeably(c.Machine(shards[1].Leader))
 		w.Must(users.Delete(c.Context(), data.TableName(1), []byte("other")))
 	})
 }
