@@ -16,4 +16,14 @@
   - A larger reserve does nothing: once it is released the disk is no longer full, and puts take the room first.
   - Refilling a replica in place, as for damage, needs two other members that can store puts (`othersSuffice`), and here all three disks are full. Without that rule the shard would rest on two full disks.
   - The safe way is to rewrite a file of over 4% of the disk into small ones while there is room. That helps only if the disk fills slowly, which in this test it does not, and it writes such a restore twice.
+- **That last way was then built,** in eight lines, and [not kept](deletes-free-no-space.patch). It was measured once, on the engine alone: a disk of 200 MiB gets a pack of 40 MiB, other data fills it to 95.5%, and 24 MiB of pairs are deleted.
+
+  | The disk | Written again | Freed |
+  |---|---|---|
+  | Was empty, and filled after the janitor's next pass | 40 MiB | 24 MiB |
+  | Was empty, and filled at once | 0 | 0 |
+  | Was 80% full after the load, so the copy did not fit | 0 | 0 |
+
+  So it helps only where a restore leaves the disk much room, and every restore of full-size shards onto a disk under about 7 GB would be written twice. Those shards would also lose their backup's files, which are copied to other nodes as they are.
+  `TestADropDoesNotRewriteOtherTables` fails with it for that reason.
 - **Tests.** `TestDeletingEveryKeyMakesRoomOnFullDisks`, `TestDeletesFreeSpaceWithNoFurtherWrites`, `TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk` and `TestARewriteWaitsUntilItCanFinish`.

@@ -21,6 +21,7 @@ Each rule is followed by the bugs that taught it.
   - [An old `data/` folder, or another node's, was believed](../bugs/mixed-folders.md)
 - **Reserve space before accepting work.** Count what is accepted and not yet written, however small each piece is.
   - [A burst of values of 64 KiB filled a leader's disk for good](../bugs/many-small-puts-fill-a-disk.md)
+  - [Puts stalled a node whose volume had shrunk](../bugs/shrunk-volume-stalls.md)
   - [A node that caught up filled its own disk to the last byte](../bugs/returning-node-fills-its-disk.md)
   - [Rewriting another program's files filled the disks](../bugs/conversion-filled-disks.md)
 - **A load's bytes are counted once, and stay within the plan.** A copy that would not fit is not made.
