@@ -74,6 +74,10 @@ type object struct {
 }
 
 func (o object) open(ctx context.Context) (io.ReadCloser, error) {
+	return openTwice(func() (io.ReadCloser, error) { return o.download(ctx) })
+}
+
+func (o object) download(ctx context.Context) (io.ReadCloser, error) {
 	body, err := o.pinned.Get(ctx, o.name)
 	if err != nil || o.size < 0 {
 		return body, err
@@ -115,7 +119,7 @@ func (o object) stat(ctx context.Context) (objstore.Entry, error) {
 }
 
 func (o object) readAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	body, err := o.pinned.GetRange(ctx, o.name, offset, int64(len(p)))
+	body, err := openTwice(func() (io.ReadCloser, error) { return o.pinned.GetRange(ctx, o.name, offset, int64(len(p))) })
 	if err != nil {
 		return 0, err
 	}

@@ -82,7 +82,10 @@ func TestAnAnswerFromAnotherVersionIsAskedForAgain(t *testing.T) {
 		if name != "t/1.csv" {
 			return false
 		}
-		text := []string{stale, current}[answers.Add(1)%2]
+		text := current
+		if n := answers.Add(1); n > 2 && n%2 == 1 { // the first two come at once, and either may set the version
+			text = stale
+		}
 		w.Header().Set("Etag", fmt.Sprintf(`"%x"`, text))
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(text))
 		return true
