@@ -43,7 +43,7 @@ func (lc *leaderCalls) RegisterService(desc *grpc.ServiceDesc, impl any) {
 func (lc *leaderCalls) inside(guard grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		return guard(ctx, request, info, func(ctx context.Context, request any) (any, error) {
-			return lc.run(func() (any, error) { return handler(ctx, request) })
+			return lc.run(func() (any, error) { return handler(lc.c.namingPath(ctx), request) })
 		})
 	}
 }

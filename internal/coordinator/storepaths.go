@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 const (
@@ -216,6 +219,12 @@ func (s *suspectedStore) test(suspects map[string]string, refused map[string]int
 		}
 	}
 	return round
+}
+
+// namingPath has the leader's own failures to reach a store name it, since only nodes' paths are tested.
+func (c *coordinator) namingPath(ctx context.Context) context.Context {
+	return objstore.WithAdvice(ctx, fmt.Sprintf("check that the store is running and reachable from %[1]s, the leading coordinator; "+
+		"if only %[1]s is cut off, stop it until another leads", c.Name))
 }
 
 // watchStorePaths tests the suspected paths over and over, one round at a time for each store.

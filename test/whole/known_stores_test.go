@@ -43,3 +43,18 @@ func TestARestoreThatMayNotListFailsForAMissingFile(t *testing.T) {
 		knownbug.Expect(w, "Without the right to list, a restore waits for ever for a missing file", "is paused: .*denie", err)
 	})
 }
+
+func TestAStoreThatDeniesReadsOfAbsentObjectsTakesABackup(t *testing.T) {
+	whole.Run(t, func(w *whole.World) {
+		repo := ruledURL(w, "repo", func(r *http.Request) (int, string) {
+			if readsAbsentObject(w, r) {
+				return http.StatusForbidden, "AccessDenied"
+			}
+			return 0, ""
+		})
+		c := w.NewCluster("main", 3)
+		c.Run("table", "create", "t")
+		err := runWithin(c, time.Minute, "backup", "--repo", repo)
+		knownbug.Expect(w, "A store that answers 403 for missing objects takes no backup or copy", "missing object, and some other stores always do", err)
+	})
+}

@@ -81,7 +81,7 @@ func refusal(resp *http.Response, code string) error {
 		return fmt.Errorf("%w (%s): set this machine's clock", ErrDenied, code)
 	case "AccessDenied":
 		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy; "+
-			"without s3:ListBucket, S3 also says this of a missing object", ErrDenied, code)
+			"S3 without s3:ListBucket also says this of a missing object, and some other stores always do", ErrDenied, code)
 	case "KeyTooLongError":
 		return fmt.Errorf("%w: the object's name passes the store's limit: use a shorter prefix", fs.ErrInvalid)
 	case "InvalidToken":

@@ -173,6 +173,19 @@ func noteProgress(ctx context.Context) {
 	}
 }
 
+type adviceKey struct{}
+
+// WithAdvice returns a context with another [Advice], which a [RetryingStore] passes on when it gives up.
+func WithAdvice(ctx context.Context, advice string) context.Context {
+	return context.WithValue(ctx, adviceKey{}, advice)
+}
+
+// Advice says what to check if the store does not answer.
+func Advice(ctx context.Context) string {
+	advice, _ := ctx.Value(adviceKey{}).(string)
+	return cmp.Or(advice, "check that the store is running and reachable")
+}
+
 // backoff counts failures since the last progress.
 type backoff struct{ attempts, denials, stalls, cost int }
 
@@ -195,7 +208,7 @@ func (b *backoff) wait(ctx context.Context, err error) error {
 		b.cost += errorCost
 	}
 	if b.cost >= maxFailureCost {
-		return fmt.Errorf("%w (gave up after %d attempts; check that the store is running and reachable)", err, b.attempts)
+		return fmt.Errorf("%w (gave up after %d attempts; %s)", err, b.attempts, Advice(ctx))
 	}
 	delay := min(firstBackoff<<min(b.attempts-1, 10), maxBackoff)
 	select {

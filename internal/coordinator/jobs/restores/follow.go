@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -334,7 +335,7 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	found = f.withoutSilent(found)
 	newest, err := f.locateAmong(ctx, f.job.Request, repository.Choice{}, found, true)
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("the store has not answered within %v", lookTimeout)
+		err = fmt.Errorf("the store has not answered within %v (%s)", lookTimeout, objstore.Advice(ctx))
 	}
 	if err != nil {
 		return newest, fmt.Errorf("cannot find the newest point: %w; a standby takes no --point, but `longshore job promote %s --now` opens the one that it has", err, f.job.Id)
