@@ -22,8 +22,8 @@ const (
 	// modestSize is how large a table may be kept whole, past an explicit size,
 	// to avoid a small shard.
 	modestSize = 64 << 20
-	// largestSize keeps sums of weights far from overflow.
-	largestSize = 1 << 42
+	// LargestShardSize keeps sums of weights, and multiples of a shard's size, far from overflow.
+	LargestShardSize = 1 << 42
 )
 
 // Splitter chooses a job's shards. Its memory grows with tables and shards,
@@ -55,7 +55,7 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 		total += g.total.stored
 		first += g.total.stored * int64(oneIf(g.rank > 0))
 	}
-	bound := min(cmp.Or(o.ShardSize, DefaultShardSize), largestSize)
+	bound := min(cmp.Or(o.ShardSize, DefaultShardSize), LargestShardSize)
 	size := bound
 	if o.Nodes > 0 {
 		shards := o.Nodes * evenLeaders

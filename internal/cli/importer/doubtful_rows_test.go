@@ -18,6 +18,13 @@ func TestAnEmptyRowIsSkippedIfItsFolderGivesOnlyPartOfAKey(t *testing.T) {
 	wantTable(t, list(t, dir), o, map[string]string{"a\t1": `{"id":"1","day":"a"}`, "b\t2": `{"id":"2","v":"x","day":"b"}`})
 }
 
+func TestAnEmptyRowInQuotesIsKeptIfItsFolderGivesPartOfAKey(t *testing.T) {
+	dir := writeFolder(t, map[string]string{"day=a/1.csv": "id,v\n\"1\",\"x\"\n\"\",\"\"\n\n"})
+	o := keyedBy("day")
+	o.Columns.Key = append(o.Columns.Key, "id")
+	wantTable(t, list(t, dir), o, map[string]string{"a\t1": `{"id":"1","v":"x","day":"a"}`, "a\t": `{"id":"","v":"","day":"a"}`})
+}
+
 func TestALineThatMayBeBlankOrItsFoldersRowIsRefused(t *testing.T) {
 	for text, line := range map[string]string{"v\nhello\n\n": "line 3", "v\n\n": "line 2", "v,w\na,b\n,\n": "line 3", "v,w\n,\na,b\n": "line 2"} {
 		_, err := importTable(t, list(t, writeFolder(t, map[string]string{"id=5/1.csv": text})), keyedBy("id"))

@@ -56,13 +56,14 @@ type Identity struct {
 	Err    error
 
 	// These are set if a repository's history was asked for the point, even if that cannot be opened.
-	state  *repository.State
-	point  string
-	final  bool // as in [repository.Chosen], like the next three
-	doubt  error
-	home   repository.Home
-	sealed string
-	asOf   time.Time
+	state     *repository.State
+	point     string
+	final     bool // as in [repository.Chosen], like the next three
+	doubt     error
+	home      repository.Home
+	sealed    string
+	asOf      time.Time
+	takenOver bool // as in [repository.Choice]
 	// empty says that the location has shown that it holds no repository.
 	empty bool
 }
@@ -173,7 +174,7 @@ func identify(ctx context.Context, urls []string, options objstore.Options, key 
 			}
 			empty := len(urls) > 1 && err != nil && holdsNoPoints(ctx, urls[i], store, err)
 			found[i] = Identity{
-				URL: urls[i], Backup: chosen.Backup, Err: err, asOf: choice.AsOf, empty: empty,
+				URL: urls[i], Backup: chosen.Backup, Err: err, asOf: choice.AsOf, takenOver: choice.TakenOver, empty: empty,
 				state: chosen.State, point: chosen.ID, final: chosen.Final, doubt: chosen.Doubt, home: chosen.Home, sealed: chosen.Sealed,
 			}
 		})

@@ -328,12 +328,14 @@ func (f *follower) look(ctx context.Context) (located, error) {
 	for len(f.bookmarks) < len(requestURLs(f.job.Request)) {
 		f.bookmarks = append(f.bookmarks, new(repository.Bookmarks))
 	}
-	found := f.identify(ctx, f.job.Request, repository.Choice{}, f.bookmarks...)
+	state := f.job.Following
+	choice := repository.Choice{TakenOver: state.Stage == pb.Following_CATCHING_UP && state.TookOver && state.Claimed == state.Promotions}
+	found := f.identify(ctx, f.job.Request, choice, f.bookmarks...)
 	if err := f.noteCopies(found); err != nil {
 		return located{}, err
 	}
 	found = f.withoutSilent(found)
-	newest, err := f.locateAmong(ctx, f.job.Request, repository.Choice{}, found, true)
+	newest, err := f.locateAmong(ctx, f.job.Request, choice, found, true)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("the store has not answered within %v (%s)", lookTimeout, objstore.Advice(ctx))
 	}

@@ -40,6 +40,7 @@ func Check(r *api.RestoreRequest) error {
 	if r.ShardSize < 0 || r.RateLimit < 0 {
 		return errors.New("sizes and rates cannot be negative")
 	}
+	r.ShardSize = min(r.ShardSize, plan.LargestShardSize)
 	if r.KeepOld != "" && !r.Replace {
 		return errors.New("only a restore that replaces tables has old ones to keep")
 	}
