@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/increment"
 )
 
@@ -159,9 +161,25 @@ func (r *reader) lists(ctx context.Context, extents ...backup.Extent) ([]*backup
 	return readFor(ctx, r, func(from backup.DataReader) ([]*backup.List, error) { return from.ReadLists(ctx, extents...) })
 }
 
+// ErrMemory means that a comparison needs a data file that [Comparer.Memory] has no room for.
+var ErrMemory = errors.New("the node is short of memory to compare the data file")
+
+// memoryFor returns the memory of a process that may hold a whole file. The heap gets half of that. A large file
+// is read into a buffer that grows as its bytes come.
+func memoryFor(size int64) int64 {
+	const readInPlace = 256 << 20
+	if size > readInPlace {
+		return 4 * size
+	}
+	return 2 * size
+}
+
 // scan visits the pairs of a data file.
 func (r *reader) scan(ctx context.Context, f backup.File, visit func(key, value []byte)) error {
 	if e := f.Extent(); e != r.last {
+		if need := memoryFor(e.Size); r.Memory > 0 && need > r.Memory {
+			return fmt.Errorf("%w %s: that takes %s, and it has %s; give the nodes more", ErrMemory, e.Name, units.BinarySize(need), units.BinarySize(r.Memory))
+		}
 		r.last, r.data = backup.Extent{}, nil
 		data, err := readFor(ctx, r, func(from backup.DataReader) ([]byte, error) { return from.ReadExtent(ctx, e) })
 		if err != nil {
