@@ -33,7 +33,7 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 			Request: &api.BackupRequest{Url: urlOf("main")}, Damage: "an object is missing", Origin: "a", Standing: &pb.Standing{Newest: newest},
 		}},
 		{Number: standby, Id: "standby", Request: &api.RestoreRequest{Url: urlOf("main")}, Following: &pb.Following{
-			NodesBehind: []string{"node-1"}, FromCopy: true, ReadBack: &pb.ReadBack{BeganMs: 2, LastBeganMs: 1},
+			NodesBehind: []string{"node-1"}, FromCopy: true, AwaitsFreeze: true, ReadBack: &pb.ReadBack{BeganMs: 2, LastBeganMs: 1},
 		}},
 		{
 			Number: restore, Id: "restore", State: pb.JobRecord_CANCELLED, Request: &api.RestoreRequest{Url: urlOf("main")},
@@ -48,7 +48,10 @@ func TestTheSavedRecordsOfVersion7KeepTheirMeaning(t *testing.T) {
 		// The commands from here on are only read.
 		{Kind: &pb.Command_StepBackup{StepBackup: &pb.StepBackup{Mended: true, Step: &pb.StepBackup_Commit_{Commit: &pb.StepBackup_Commit{Origin: "a"}}}}},
 		{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{NodesBehind: []string{"node-1"}}}},
-		{Kind: &pb.Command_NoteRot{NoteRot: &pb.NoteRot{Job: restore, Urls: []string{urlOf("main")}}}},
+		{Kind: &pb.Command_NoteRot{NoteRot: &pb.NoteRot{Job: restore, Urls: []string{urlOf("main")}, Point: "a"}}},
+		{Kind: &pb.Command_StepStandby{StepStandby: &pb.StepStandby{Step: &pb.StepStandby_Control{
+			Control: &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_PROMOTE, FromCopy: true, Frozen: true},
+		}}}},
 		{Kind: &pb.Command_ExchangeLate{ExchangeLate: &pb.ExchangeLate{Postponed: 1, Advanced: 2, Absent: true}}},
 		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_NoteProgress{NoteProgress: encoded}}}},
 		{Kind: &pb.Command_StepRewind{StepRewind: &pb.StepRewind{Job: rollback, Step: &pb.StepRewind_OpenGroups{
