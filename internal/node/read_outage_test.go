@@ -25,13 +25,21 @@ func TestACopyCountsAsWholeAgainAfterAnOutageOfReads(t *testing.T) {
 	c.machines["a"].faults = failTableReads(&failing)
 	c.start("a")
 	c.serve(1, 1, 1)
-	want := c.fill("t1", 1, "v")
-	c.agree(1, 1)
-	c.call("a", http.MethodPost, "/debug/compact")
-	failing.Store(true)
-	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	_, _ = c.kv("a").Get(brief, &api.GetRequest{Table: "t1", Key: []byte("k00"), Direct: true})
+	var want []string
+	// Background work may read the new table into the cache before the outage begins. The read then succeeds, and it takes another table.
+	for tries, err := 0, error(nil); err == nil; tries++ {
+		if tries == 5 {
+			t.Fatal("no read has met the outage")
+		}
+		failing.Store(false)
+		want = c.fill("t1", 1, "v")
+		c.agree(1, 1)
+		c.call("a", http.MethodPost, "/debug/compact")
+		failing.Store(true)
+		brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		_, err = c.kv("a").Get(brief, &api.GetRequest{Table: "t1", Key: []byte("k00"), Direct: true})
+		cancel()
+	}
 	c.await("a reports damage", func() bool { return c.reports["a"][1].GetUnreadable() != "" })
 	failing.Store(false)
 	c.expect("t1", want)

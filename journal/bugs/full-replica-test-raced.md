@@ -16,3 +16,6 @@ In CI's log, b first tried to reach the new c after its power was off.
 
 **A second race,** seen once while the tests of full disks were repeated. `TestOneSmallDiskHoldsUpNoLargeValueAndNoLaterDelete` and the test beside it killed a leader, and sent a delete in the same instant.
 If the client had yet to read the end of its connection, the outcome was rightly unknown. They now let 10 ms of simulated time pass first.
+
+**A third,** seen once in repeated runs of the package. `TestACopyCountsAsWholeAgainAfterAnOutageOfReads` made a table, began the outage, and counted on a read to fail. But background work could read that table into the cache first.
+A pause of 4 s at that point made the read succeed in 12 runs of 12. The test now makes another table if it does, and its checks are as before.
