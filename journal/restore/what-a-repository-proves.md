@@ -23,7 +23,11 @@ The options were weighed by reasoning, and only the chosen ones were built.
 - **An owner that has not taken over yet.** Until it does, the repository is byte for byte one whose old owner still serves. Only the promoted cluster can tell, and it refuses that owner's times until the history shows its own term after the promotion's point.
 - **A replica, while the source runs an earlier release.** The sixth's terms have no digest of the profile, and the fifth's none of the URL, so a replica that stopped at some point equals the repository of a source that was lost there, as in the worlds below. To refuse would add a step to every failover from those releases, so `restore --follow` warns.
 - **A former owner that never saw the take-over,** once the repository is put back from before it. Its disks, and every object that it can read, equal those in a world where no other cluster ever ran, and in that world it must go on. The new owner is refused there and says so, and has all its data.
-- **Disks copied before `upgrade finish`.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. A file beside the catalog could mark disks that are copied between that start and `upgrade finish`; it was not built, since that step closes the gap. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
+- **Disks copied before a later release first starts on them.** The fifth release records nothing that a copy lacks, so the first start of a later release on the copy equals that on the original. A rule that stops one stops the backups of every cluster that upgrades. Whichever adds a point first shuts the other out, which `status` reports, and the original's take-over then disputes the copy's points.
+
+That last proof does not cover disks that are copied between that first start and `upgrade finish`. For them a fix seems possible, and was neither built nor tried.
+The later release has run on the original by then, so it could record there what the catalog records from version 6 on. That would need a file beside the catalog, whose version 5 has no field for it.
+The file would have to count for nothing once the fifth release has run again, since a cluster may still go back. It was left out as a new stored format for a window that `upgrade finish` closes.
 
 ## A replica at the source's own URL
 
