@@ -3161,7 +3161,7 @@ type ControlJobRequest struct {
 	// With ACTION_PROMOTE: go ahead although only copies of the repository can be read, which may lag.
 	FromCopy bool `protobuf:"varint,706,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
 	// With ACTION_PROMOTE: this is a planned move, so wait for a point that the source took while it was frozen.
-	// It is ignored before cluster version 7, so check Following.frozen afterwards.
+	// It is refused before cluster version 7.
 	Frozen bool `protobuf:"varint,707,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// With ACTION_CANCEL of a standby: delete its tables. Otherwise they stay, hidden.
 	Discard bool `protobuf:"varint,702,opt,name=discard,proto3" json:"discard,omitempty"`

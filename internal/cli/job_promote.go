@@ -57,7 +57,7 @@ If the store is lost too, --now opens the last point that the standby has applie
 	return command
 }
 
-// checkOpenedFrozen is for a promotion that may not have waited: one that had ended before, or came before cluster version 7.
+// checkOpenedFrozen is for a promotion that may not have waited: one that had ended before.
 func checkOpenedFrozen(ctx context.Context, a *admin, id string) error {
 	job, err := await(ctx, a, a.GetJob, &api.GetJobRequest{Id: id})
 	if err == nil && !job.Following.GetFrozen() {

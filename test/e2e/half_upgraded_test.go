@@ -71,3 +71,18 @@ func TestAPromotionNamesAnAbsentCopyBeforeAnUpgradeIsFinished(t *testing.T) {
 	o.kill(absent)
 	o.run("job", "promote", "standby").shows("replicas on " + absent + " were not known")
 }
+
+// Cluster version 6 could not remember the flag, and would open any point.
+func TestAPlannedMovesFlagIsRefusedBeforeAnUpgradeIsFinished(t *testing.T) {
+	o := newOperator(t)
+	old, source, repo := o.withRelease(sixthRelease), o.beside("source"), o.store.url("repo")
+	source.upWithValue("old")
+	source.run("backup", "--repo", repo)
+	old.up(3)
+	old.run("restore", repo, "--follow", "--id", "standby")
+	for _, p := range o.processes().Processes() {
+		old.roll(binary, p.Name)
+	}
+	o.fail("job", "promote", "standby", "--frozen", "--detach").says("upgrade finish")
+	source.run("backup", "--repo", repo) // it still owns the repository
+}

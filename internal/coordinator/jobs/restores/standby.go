@@ -123,9 +123,14 @@ func (rn *Runner) ControlStandby(ctx context.Context, job *pb.JobRecord, r *api.
 	if r.RateLimit < 0 || (r.Now || r.Rehearsal || r.FromCopy || r.Frozen) && !promote || r.Force && !r.Now || r.Frozen && r.Now || r.Discard && !cancel {
 		return api.Errorf(api.Reason_REASON_INVALID, "a rate cannot be negative, and each option needs its own action")
 	}
-	control := &api.ControlJobRequest{Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard}
+	if r.Frozen && rn.Versions.InUse() < fromCopyVersion {
+		return api.Errorf(api.Reason_REASON_REFUSED, "--frozen needs `longshore upgrade finish` on this cluster, and nothing was done; "+
+			"or run `longshore job promote %s`, and move the applications only if its Source line says frozen", job.Id)
+	}
+	control := &api.ControlJobRequest{
+		Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer, Now: r.Now, Force: r.Force, Rehearsal: r.Rehearsal, Discard: r.Discard, Frozen: r.Frozen,
+	}
 	control.FromCopy = r.FromCopy && rn.Versions.InUse() >= fromCopyVersion
-	control.Frozen = r.Frozen && rn.Versions.InUse() >= fromCopyVersion
 	err := rn.ChangeOnce(r, func() ([]*pb.Command, error) {
 		var err error
 		_, was := rn.Snapshot(job)
