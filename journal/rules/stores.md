@@ -62,6 +62,7 @@ Each rule is followed by the bugs that taught it.
 - **Slow is not dead.** A fixed timeout discards the same work for ever. Watch for progress, or let the timeout grow.
   - [A backup over a slow link threw its work away, and might never end](../bugs/backup-over-a-slow-link.md)
   - [A folder whose sync took over a minute never took a backup](../bugs/very-slow-store-counts-as-hung.md)
+  - [A ranged read gave up although each attempt brought new bytes](../bugs/ranged-read-ignores-progress.md)
 - **Compatible stores differ.** Rely on the manifest's hashes, and as little as possible on headers and status codes.
   - [A restore from `rclone serve s3` never ended](../bugs/range-with-status-200.md)
   - [A store that sent no Content-Length could not be read](../bugs/store-without-length.md)

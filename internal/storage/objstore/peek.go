@@ -35,7 +35,8 @@ func (p RetryingStore) GetRange(ctx context.Context, name string, offset, length
 			return err
 		}
 		defer func() { _ = object.Close() }()
-		_, err = data.ReadFrom(io.TeeReader(object, w))
+		n, err := data.ReadFrom(io.TeeReader(object, w))
+		w.gained = n > 0
 		return err
 	})
 	if err != nil && !errors.Is(err, ErrOutOfRange) {

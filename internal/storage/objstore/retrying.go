@@ -153,6 +153,9 @@ func retry(ctx context.Context, attempt func(*watchdog) error) error {
 			noteProgress(ctx)
 			return nil
 		}
+		if w.gained {
+			failures = backoff{}
+		}
 		if err := failures.wait(ctx, err); err != nil {
 			return err
 		}
@@ -225,11 +228,12 @@ type watchdog struct {
 	cancel context.CancelCauseFunc
 	timer  *time.Timer
 	limit  time.Duration
+	gained bool // the request has brought bytes that the next need not ask for
 }
 
 func watch(ctx context.Context, limit time.Duration) *watchdog {
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, callerKey{}, ctx))
-	return &watchdog{ctx, cancel, time.AfterFunc(limit, func() { cancel(errStalled) }), limit}
+	return &watchdog{ctx: ctx, cancel: cancel, timer: time.AfterFunc(limit, func() { cancel(errStalled) }), limit: limit}
 }
 
 type callerKey struct{}
