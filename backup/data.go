@@ -19,6 +19,14 @@ type DataReader struct {
 
 	checkRoot  func(context.Context) error // may be nil: see readVerified
 	prefetched map[Extent][]byte
+	mirrors    []Source
+}
+
+// WithMirrors returns a reader that takes each extent which r's source lacks, or gives wrongly, from the first of some
+// other copies that has it whole.
+func (r DataReader) WithMirrors(mirrors ...Source) DataReader {
+	r.mirrors = mirrors
+	return r
 }
 
 // ReadFile reads a data file into memory and verifies it against its entry: size,
@@ -95,12 +103,18 @@ func (r DataReader) ReadExtent(ctx context.Context, e Extent) ([]byte, error) {
 		return bytes.Clone(data), nil
 	}
 	data, err := r.readVerified(ctx, e)
-	if _, wrong := errors.AsType[mismatch](err); wrong {
+	if _, wrong := errors.AsType[mismatch](err); wrong && len(r.mirrors) > 0 {
+		return r.nextMirror().ReadExtent(ctx, e)
+	} else if wrong {
 		return nil, damaged(e.Name, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read data file %s: %w", e.Name, err)
 	}
 	return data, nil
+}
+
+func (r DataReader) nextMirror() DataReader {
+	return DataReader{Source: r.mirrors[0], Key: r.Key, prefetched: r.prefetched, mirrors: r.mirrors[1:]}
 }
 
 // ReadObject returns a whole object as it is stored, after verifying some extents of it.

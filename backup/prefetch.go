@@ -31,7 +31,7 @@ func (r DataReader) Prefetch(ctx context.Context, extents []Extent) (DataReader,
 	var mu sync.Mutex
 	fetched := map[Extent][]byte{}
 	maps.Copy(fetched, r.prefetched)
-	reads, ctx := parallel.WithContext(ctx)
+	reads, reading := parallel.WithContext(ctx)
 	reads.SetLimit(parallelFetches)
 	for len(wanted) > 0 {
 		whole, n := Extent{Name: wanted[0].Name, Offset: wanted[0].Offset}, 0
@@ -41,7 +41,7 @@ func (r DataReader) Prefetch(ctx context.Context, extents []Extent) (DataReader,
 		parts := wanted[:n]
 		wanted = wanted[n:]
 		reads.Go(func() error {
-			data, err := readObject(ctx, extentSource{r.Source, whole}, whole.Name, whole.Size, whole.Size)
+			data, err := readObject(reading, extentSource{r.Source, whole}, whole.Name, whole.Size, whole.Size)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("read data file %s: %w", whole.Name, err)
 			}
@@ -57,5 +57,11 @@ func (r DataReader) Prefetch(ctx context.Context, extents []Extent) (DataReader,
 		})
 	}
 	err := reads.Wait()
-	return DataReader{r.Source, r.Key, r.checkRoot, fetched}, err
+	r.prefetched = fetched
+	if err == nil && len(r.mirrors) > 0 {
+		var rest DataReader
+		rest, err = r.nextMirror().Prefetch(ctx, extents)
+		r.prefetched = rest.prefetched
+	}
+	return r, err
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/increment"
 )
 
-// Read calls read with one mirror after another, until it succeeds. It fails with [backup.ErrDamaged] only if each of them does.
+// Read calls read with one mirror after another, until it succeeds, and at last with those together that lack something.
+// It fails with [backup.ErrDamaged] only if each of them does.
 func Read[T any](ctx context.Context, c *Comparer, read func(backup.DataReader) (T, error)) (T, error) {
 	return readFor(ctx, &reader{Comparer: c}, read)
 }
@@ -27,6 +28,7 @@ type Suspect struct {
 func readFor[T any](ctx context.Context, r *reader, read func(backup.DataReader) (T, error)) (result T, failure error) {
 	c := r.Comparer
 	first := int(c.preferred.Load())
+	var lacking []backup.Source
 	for n := range c.Mirrors {
 		i := (first + n) % len(c.Mirrors)
 		got, err := read(c.Mirrors[i])
@@ -37,10 +39,16 @@ func readFor[T any](ctx context.Context, r *reader, read func(backup.DataReader)
 			return got, err
 		}
 		if extent, wrong := backup.WrongExtent(err); wrong {
-			r.suspects = append(r.suspects, Suspect{i, extent})
+			r.suspects, lacking = append(r.suspects, Suspect{i, extent}), append(lacking, c.Mirrors[i].Source)
 		}
 		if failure == nil || errors.Is(failure, backup.ErrDamaged) {
 			failure = err
+		}
+	}
+	if len(lacking) > 1 { // each may lack another extent
+		got, err := read(backup.DataReader{Source: lacking[0], Key: c.Mirrors[0].Key}.WithMirrors(lacking[1:]...))
+		if err == nil || errors.Is(failure, backup.ErrDamaged) {
+			return got, err
 		}
 	}
 	return result, failure
