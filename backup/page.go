@@ -138,6 +138,9 @@ func (b *Backup) WithPagesFrom(copies []Source, wrong func(from int, page Extent
 	return &with
 }
 
+// Mirrors returns all but the first of the copies that [Backup.WithPagesFrom] was given.
+func (b *Backup) Mirrors() []Source { return b.copies[min(1, len(b.copies)):] }
+
 // readFirstSound reads a page. If no copy has it, the error is the first one's.
 func (b *Backup) readFirstSound(ctx context.Context, page Extent) (_ []byte, failure error) {
 	if len(b.copies) == 0 {

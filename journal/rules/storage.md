@@ -28,6 +28,7 @@ Each rule is followed by the bugs that taught it.
   - [A slow download was moved between nodes for ever](../bugs/download-counted-twice.md)
   - [Rewritten small tables outgrew their plan](../bugs/rewrites-outgrow-the-plan.md)
   - [A recovery point's changes took far more room than the plan counted](../bugs/changes-outgrow-the-plan.md)
+  - [That growth went uncounted beside another restore](../bugs/growth-goes-unmeasured.md)
   - [A `--verify-only` job filled the disks before its plan was whole](../bugs/verify-only-deadlocks.md)
 - **Freeing space takes space.** Deletes write to the log, and rewrites copy live data. Bound both.
   - [Deletes filled full disks for good](../bugs/deletes-fill-full-disks.md)

@@ -226,7 +226,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	}
 	said.Leading, said.End = true, w.ends[s.Id]
 	for _, m := range s.Replicas {
-		if w.nodes[m.Node].flaw == neverReceives && !slices.Contains(running, m) {
+		if w.nodes[m.Node].flaw == neverReceives && !slices.Contains(running, m) || w.lateCopiesFail && !slices.Contains(full, m) {
 			said.StuckCopies = map[string]string{m.Node: "connection reset"}
 		}
 	}

@@ -63,6 +63,8 @@ type world struct {
 
 	backupGone uint64               // the job whose backup late replicas cannot read
 	loads      map[uint64]*pb.Rates // of clients, by shard
+
+	lateCopiesFail bool // leaders say that the copy to each replica without data keeps failing
 }
 
 func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {

@@ -94,7 +94,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	}
 	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
 	stalled := slices.DeleteFunc(stuckNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
-	switch last, snapshots := behind(v, job, nodes), awaitedSnapshots(v, job, nodes); {
+	snapshots, copiesFail := awaitedSnapshots(v, job, nodes)
+	switch last := behind(v, job, nodes); {
 	case v.MostAreLate() && v.Starved():
 		return limitWords[pb.JobReport_PROCESSOR]
 	case v.MostAreLate() && !v.Overloaded():
@@ -105,7 +106,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		return "the store is throttling"
 	case flow.StoreCrawls() && 2*crawling > len(nodes) && snapshots == "":
 		return limitWords[pb.JobReport_STORE] + ", which sends far less than it did"
-	case job.RateLimit > 0 && rateLimited && (usual == pb.JobReport_NONE || waits(usual)):
+	case job.RateLimit > 0 && rateLimited && !copiesFail && (usual == pb.JobReport_NONE || waits(usual)):
 		return "held to the job's rate limit"
 	case leaderLimits(v, job):
 		return limitWords[pb.JobReport_COORDINATOR]

@@ -71,8 +71,8 @@ func stillNodes(v *health.View, job *pb.JobRecord, deadline func(*health.Status)
 }
 
 // awaitedSnapshots says whose snapshots a job waits for. It is empty unless most of the working nodes have nothing
-// else to do, or some have long been sent nothing.
-func awaitedSnapshots(v *health.View, job *pb.JobRecord, working []string) string {
+// else to do, or some have long been sent nothing. failing says that it names a shard whose copies fail, or that is unavailable.
+func awaitedSnapshots(v *health.View, job *pb.JobRecord, working []string) (_ string, failing bool) {
 	waiting := slices.DeleteFunc(slices.Clone(working), func(node string) bool { return !v.Status(node).OnlyAwaits(job.Number) })
 	inVain := slices.DeleteFunc(slices.Clone(waiting), func(node string) bool { return v.Status(node).AwaitedInVain(job.Number) < longestWait })
 	if 2*len(waiting) <= len(working) {
@@ -81,7 +81,7 @@ func awaitedSnapshots(v *health.View, job *pb.JobRecord, working []string) strin
 	for _, node := range waiting {
 		for s := range awaitedBy(v, job, node) {
 			if len(v.StuckCopies(s)) > 0 || v.Availability(s).Unavailable() {
-				return shardNote(v, s)
+				return shardNote(v, s), true
 			}
 		}
 	}
@@ -91,14 +91,14 @@ func awaitedSnapshots(v *health.View, job *pb.JobRecord, working []string) strin
 		for _, node := range inVain {
 			idle := slices.DeleteFunc(senders(v, job, []string{node}), func(sender string) bool { return slices.Contains(busy, sender) })
 			if len(idle) > 1 {
-				return "no progress on " + node + ", where no snapshot arrives from " + units.Some(idle)
+				return "no progress on " + node + ", where no snapshot arrives from " + units.Some(idle), false
 			}
 		}
 	}
 	if from := senders(v, job, waiting); len(from) > 0 {
-		return "waiting for snapshots from " + units.Some(from) + ", to " + units.Some(waiting)
+		return "waiting for snapshots from " + units.Some(from) + ", to " + units.Some(waiting), false
 	}
-	return ""
+	return "", false
 }
 
 // senders returns the nodes that some others wait for, those with most to send first.

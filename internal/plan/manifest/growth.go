@@ -26,6 +26,9 @@ const (
 	// A large change set is measured by evenly spaced runs of its records.
 	runBytes = 128 << 10
 
+	// Changes may go unmeasured only if they cannot take more than one part in so many of the room.
+	unmeasuredShare = 100
+
 	parallelSamples  = 16
 	parallelDecodes  = 2 // each may hold backup.MaxListBytes
 	longestMeasuring = 20 * time.Second
@@ -46,11 +49,11 @@ func listsOf(f *backup.File, position int64) changeSet {
 	return changeSet{most: max(most, 1), stored: f.StoredBytes() - f.Size, extents: int64(len(f.Changes.Lists)), position: position}
 }
 
-// countGrowth adds to each shard's stored bytes what its changes grow by, unless they fit in room however much they do.
+// countGrowth adds to each shard's stored bytes what its changes grow by, unless that cannot matter to room.
 // lists are in the backup's order. The shards' edges stay, so the split does not depend on what the store serves.
 // Changes that cannot be read count as they are stored; nodes report what is wrong with them.
 func (m *Manifest) countGrowth(ctx context.Context, data backup.DataReader, lists []changeSet, room int64) error {
-	if len(lists) == 0 && !m.HasSlices() || m.fitsAtWorst(lists, room) {
+	if len(lists) == 0 && !m.HasSlices() || m.growthIsHarmless(lists, room) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, longestMeasuring)
@@ -90,20 +93,22 @@ func (m *Manifest) countGrowth(ctx context.Context, data backup.DataReader, list
 	return nil
 }
 
-// fitsAtWorst reports whether room takes a whole copy, even if no change compresses.
-func (m *Manifest) fitsAtWorst(lists []changeSet, room int64) bool {
+// growthIsHarmless reports whether, even if no change compresses, room takes a whole copy and the changes are a tiny part of room.
+// The next job is promised whatever room this one's shards do not count.
+func (m *Manifest) growthIsHarmless(lists []changeSet, room int64) bool {
+	var stored, most int64
 	for _, shard := range m.Split.Shards {
-		room -= shard.Stored
+		stored += shard.Stored
 	}
 	for _, set := range lists {
-		room -= set.most
+		most += set.most
 	}
 	for all := range m.slices.Each {
 		for i := range all {
-			room -= all[i].Weight
+			most += all[i].Weight
 		}
 	}
-	return room >= 0
+	return stored+most <= room && most <= room/unmeasuredShare
 }
 
 // sliceSets returns the slices by range, in plan order.

@@ -49,7 +49,7 @@ type Request struct {
 	// the file entries until Close. Manifest.Files needs it.
 	SpoolFS   vfs.FS
 	SpoolPath string
-	// Room is the least that any node has for the job. If a recovery point's changes might not fit in it, a sample of them
+	// Room is the least that any node has for the job. If a recovery point's changes might take much of it, a sample of them
 	// is read, and the shards count them at their size as tables. That needs a spool.
 	Room int64
 }
@@ -151,7 +151,7 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 		m.Tables[position] = tables[table]
 	}
 	if m.spool != nil {
-		if err := m.countGrowth(ctx, b.Data(), lists, r.Room); err != nil {
+		if err := m.countGrowth(ctx, b.Data().WithMirrors(b.Mirrors()...), lists, r.Room); err != nil {
 			return nil, errors.Join(err, m.Close())
 		}
 	}
