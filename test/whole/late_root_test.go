@@ -1,7 +1,9 @@
 package whole_test
 
 import (
+	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,12 +11,43 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
 // The source's next root lands between the take-over's reading of the repository and its entry in the history.
 func TestAPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
+	promoteBesideLateRoot(t, func(w *whole.World, s *source, c *whole.Cluster) {
+		w.Within(time.Minute, func() error { return c.Start("get", "a", "key").Err() })
+		c.Run("job", "wait", "standby")
+		holds(c, "", s.now)
+		c.Run("backup", "--repo", s.url)
+		c.Run("restore", s.url, "--prefix", "again/")
+	})
+}
+
+func TestARepeatedPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
+	promoteBesideLateRoot(t, func(w *whole.World, _ *source, c *whole.Cluster) {
+		w.Store.SetFaults(emulator.Faults{Match: "points/", Stalls: 1, StallFor: 500 * time.Millisecond}) // so that the tables open later
+		for !tookOver.MatchString(c.Run("job", "show", "standby", "--json")) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.Start("job", "promote", "standby", "--frozen", "--detach").Wait() // which fails if they have opened all the same
+		time.Sleep(time.Minute)
+		var err error
+		if shown := c.Run("job", "show", "standby", "--json"); jobOf(w, shown).State != "succeeded" {
+			err = errors.New(shown)
+		}
+		knownbug.Expect(w, "An encrypted promotion can wait for ever if it is repeated", "passes over the later", err)
+	})
+}
+
+var tookOver = regexp.MustCompile(`"took_over": *true`)
+
+// promoteBesideLateRoot begins such a promotion, and calls then.
+func promoteBesideLateRoot(t *testing.T, then func(*whole.World, *source, *whole.Cluster)) {
 	whole.Run(t, func(w *whole.World) {
 		var armed, held atomic.Bool
 		land, landed := make(chan struct{}), make(chan struct{})
@@ -50,10 +83,6 @@ func TestAPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		c.Run("job", "promote", "standby", "--frozen", "--detach")
-		w.Within(time.Minute, func() error { return c.Start("get", "a", "key").Err() })
-		c.Run("job", "wait", "standby")
-		holds(c, "", s.now)
-		c.Run("backup", "--repo", s.url)
-		c.Run("restore", s.url, "--prefix", "again/")
+		then(w, s, c)
 	})
 }
