@@ -31,3 +31,16 @@ func TestAJobThatDoesNotSettleIsAProblemWhateverElseChanges(t *testing.T) {
 	}
 	knownbug.Expect(t, "Other work can hide that a restore has stalled in `split` or `settle`", "no problem", err)
 }
+
+func TestAStandbyThatGetsNoNearerToItsNextPointIsSoonAProblem(t *testing.T) {
+	standby := &api.Job{Id: "standby", State: api.JobRunning, Phase: "patch", Point: "a", Following: &api.Following{CaughtUp: true, NewestPoint: "b"}}
+	f := Facts{View: newView(), Jobs: []*api.Job{standby}}
+	for range 4 * int(stalledAfter/SampleEvery) {
+		f.Progress.Sample(f.View, f.Jobs)
+	}
+	var err error
+	if len(stalledJobs(f)) == 0 {
+		err = errors.New("the standby is no problem")
+	}
+	knownbug.Expect(t, "`status` names a standby that makes no progress only after five minutes", "no problem", err)
+}
