@@ -3,6 +3,7 @@ package whole_test
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync"
@@ -19,7 +20,7 @@ import (
 
 // The source's next root lands between the take-over's reading of the repository and its entry in the history.
 func TestAPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
-	promoteBesideLateRoot(t, func(w *whole.World, s *source, c *whole.Cluster) {
+	promoteBesideLateRoot(t, false, func(w *whole.World, s *source, c *whole.Cluster) {
 		w.Within(time.Minute, func() error { return c.Start("get", "a", "key").Err() })
 		c.Run("job", "wait", "standby")
 		holds(c, "", s.now)
@@ -29,27 +30,45 @@ func TestAPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
 }
 
 func TestARepeatedPromotionEndsThoughItSetsAnEncryptedRootAside(t *testing.T) {
-	promoteBesideLateRoot(t, func(w *whole.World, _ *source, c *whole.Cluster) {
+	promoteBesideLateRoot(t, false, func(w *whole.World, s *source, c *whole.Cluster) {
 		w.Store.SetFaults(emulator.Faults{Match: "points/", Stalls: 1, StallFor: 500 * time.Millisecond}) // so that the tables open later
-		for !tookOver.MatchString(c.Run("job", "show", "standby", "--json")) {
-			time.Sleep(10 * time.Millisecond)
-		}
+		awaitBriefly(w, "the take-over", func() bool { return tookOver.MatchString(c.Run("job", "show", "standby", "--json")) })
 		c.Start("job", "promote", "standby", "--frozen", "--detach").Wait() // which fails if they have opened all the same
+		w.Within(time.Minute, func() error { return c.Start("get", "a", "key").Err() })
+		holds(c, "", s.now)
+	})
+}
+
+func TestAPromotionThatSetsAnEncryptedRootAsideOutlastsItsLeader(t *testing.T) {
+	promoteBesideLateRoot(t, true, func(w *whole.World, s *source, c *whole.Cluster) {
 		time.Sleep(time.Minute)
 		var err error
 		if shown := c.Run("job", "show", "standby", "--json"); jobOf(w, shown).State != "succeeded" {
 			err = errors.New(shown)
 		}
-		knownbug.Expect(w, "An encrypted promotion can wait for ever if it is repeated", "passes over the later", err)
+		knownbug.Expect(w, "An encrypted promotion can wait for ever if its coordinator fails", "passes over the later", err)
+		if err != nil {
+			c.Run("job", "promote", "standby", "--now")
+		}
+		holds(c, "", s.now)
 	})
 }
 
 var tookOver = regexp.MustCompile(`"took_over": *true`)
 
-// promoteBesideLateRoot begins such a promotion, and calls then.
-func promoteBesideLateRoot(t *testing.T, then func(*whole.World, *source, *whole.Cluster)) {
+// awaitBriefly looks often enough to catch a state that soon passes.
+func awaitBriefly(w *whole.World, what string, happened func() bool) {
+	for began := time.Now(); !happened(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			w.Fatalf("%s has not come", what)
+		}
+	}
+}
+
+// promoteBesideLateRoot begins such a promotion, and calls then. With killLeader, the leader dies before it hears that it has taken over.
+func promoteBesideLateRoot(t *testing.T, killLeader bool, then func(*whole.World, *source, *whole.Cluster)) {
 	whole.Run(t, func(w *whole.World) {
-		var armed, held atomic.Bool
+		var armed, held, unanswered atomic.Bool
 		land, landed := make(chan struct{}), make(chan struct{})
 		release := sync.OnceFunc(func() { close(land) })
 		defer release()
@@ -65,6 +84,12 @@ func promoteBesideLateRoot(t *testing.T, then func(*whole.World, *source, *whole
 				case strings.Contains(r.URL.Path, "/history/") && held.Load():
 					release()
 					<-landed
+					if killLeader && !unanswered.Load() {
+						store.ServeHTTP(httptest.NewRecorder(), r)
+						unanswered.Store(true)
+						time.Sleep(time.Second)
+						return
+					}
 				}
 				store.ServeHTTP(reply, r)
 			})
@@ -79,10 +104,14 @@ func promoteBesideLateRoot(t *testing.T, then func(*whole.World, *source, *whole
 		c.Run("restore", s.url, "--follow", "--id", "standby")
 		armed.Store(true)
 		s.Run("backup", "--repo", s.url, "--detach")
-		for !held.Load() {
-			time.Sleep(10 * time.Millisecond)
-		}
+		awaitBriefly(w, "the next root", held.Load)
+		leader := c.Leader()
 		c.Run("job", "promote", "standby", "--frozen", "--detach")
+		if killLeader {
+			awaitBriefly(w, "the take-over", unanswered.Load)
+			leader.Kill()
+			leader.Start()
+		}
 		then(w, s, c)
 	})
 }

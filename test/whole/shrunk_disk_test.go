@@ -27,7 +27,7 @@ func TestPutsDoNotTakeTheLastByteOfADiskThatHasShrunk(t *testing.T) {
 		dead.Kill()
 
 		users, puts := c.Client(client.WithTimeout(20*time.Second)), 0
-		for ; err == nil; puts++ {
+		for ; err == nil && puts < diskSize/(128<<10); puts++ {
 			err = users.Put(c.Context(), "t", fmt.Append(nil, "k", puts), randomBytes(128<<10))
 			time.Sleep(100 * time.Millisecond)
 		}

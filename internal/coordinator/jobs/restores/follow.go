@@ -49,6 +49,8 @@ type follower struct {
 	bookmarks []*repository.Bookmarks // by URL
 	// goal is the first point that it has found newest since a promotion.
 	goal goal
+	// tookOver says that it has taken the repository over, and has been promoted ever since, however often the order was repeated.
+	tookOver bool
 
 	// failed says that the last round did, and unlisted that the next should not rely on any point but the newest.
 	failed, unlisted bool
@@ -280,6 +282,7 @@ func (f *follower) takeOver(ctx context.Context, url string) error {
 	defer cancel()
 	err := f.owner.TakeOverFrom(limited, url, f.KeyFor(f.job.Request.Plaintext), f.job.Following.Source)
 	if err == nil {
+		f.tookOver = true
 		return f.advance(&pb.StepStandby{Step: &pb.StepStandby_TookOver{TookOver: f.job.Following.Promotions}})
 	} else if ctx.Err() != nil || errors.Is(err, repository.ErrNotOwner) {
 		return err
@@ -329,7 +332,8 @@ func (f *follower) look(ctx context.Context) (located, error) {
 		f.bookmarks = append(f.bookmarks, new(repository.Bookmarks))
 	}
 	state := f.job.Following
-	choice := repository.Choice{TakenOver: state.Stage == pb.Following_CATCHING_UP && state.TookOver && state.Claimed == state.Promotions}
+	f.tookOver = state.Stage == pb.Following_CATCHING_UP && (f.tookOver || state.TookOver && state.Claimed == state.Promotions)
+	choice := repository.Choice{TakenOver: f.tookOver}
 	found := f.identify(ctx, f.job.Request, choice, f.bookmarks...)
 	if err := f.noteCopies(found); err != nil {
 		return located{}, err
