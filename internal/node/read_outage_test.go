@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -32,13 +33,17 @@ func TestACopyCountsAsWholeAgainAfterAnOutageOfReads(t *testing.T) {
 			t.Fatal("no read has met the outage")
 		}
 		failing.Store(false)
-		want = c.fill("t1", 1, "v")
+		value := fmt.Sprint("v", tries)
+		want = c.fill("t1", 1, value)
 		c.agree(1, 1)
 		c.call("a", http.MethodPost, "/debug/compact")
 		failing.Store(true)
 		brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		_, err = c.kv("a").Get(brief, &api.GetRequest{Table: "t1", Key: []byte("k00"), Direct: true})
-		cancel()
+		var got *api.GetResponse
+		got, err = c.kv("a").Get(brief, &api.GetRequest{Table: "t1", Key: []byte("k00"), Direct: true})
+		if cancel(); err == nil && string(got.Value) != value {
+			t.Fatalf("the read gave %q, want %q", got.Value, value)
+		}
 	}
 	c.await("a reports damage", func() bool { return c.reports["a"][1].GetUnreadable() != "" })
 	failing.Store(false)

@@ -66,6 +66,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
 - [A sound node that caught up was called failing](catching-up-node-is-called-failing.md)
 - [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
+- [A recovery point's changes took far more room than the plan counted](changes-outgrow-the-plan.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
 - [The background check could not see damage under the system's cache](check-reads-the-page-cache.md)
 - [A late replica that was filled as a checkpoint began lost acknowledged writes](checkpoint-beside-a-fill.md)
@@ -83,6 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cloned or woken process voted with an old disk](clones-vote.md)
 - [A copy or prune that overlapped a take-over went on by the old history](commands-overtaken-by-a-take-over.md)
 - [A backup or a drain waited behind hundreds of restores](commands-queue-behind-restores.md)
+- [A rollback, `diff` and the reading of a manifest hid the rot that they passed over](comparison-hides-rot.md)
 - [One leader's broken path to the store stopped rollbacks, standbys and `diff`](comparison-needs-every-leaders-path.md)
 - [A conditional write hashed other writes' large values while its Raft group waited](conditions-hash-in-the-raft-round.md)
 - [Conditions were tested outside the budget, and under the shard's lock](conditions-outside-the-budget.md)
@@ -116,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replica that went on with the log alone kept only half of its old copy](dataless-replica-drops-a-frozen-neighbour.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
 - [`status` did not warn of a needed zone while a dead keeper awaited its replacement](dead-keeper-hides-a-needed-zone.md)
+- [The hold of a dead leader's prune stays (open)](dead-leaders-prune-keeps-its-hold.md)
 - [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
 - [Reading a manifest left up to 4 MiB in use for each core](decoder-keeps-page-buffers.md)
@@ -158,6 +161,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An empty node was filled from all over a large cluster](empty-node-becomes-everyones-partner.md)
 - [A rebuilt catalog lost the empty tables that it had never heard of](empty-table-left-no-trace.md)
 - [A shard's empty tables were listed in one message](empty-tables-in-one-message.md)
+- [With a backup key, a planned move could wait for good after its own take-over](encrypted-move-waits-for-its-own-take-over.md)
 - [Ended jobs kept their whole lists of tables](ended-jobs-keep-their-lists.md)
 - [A restore that ended while its share was away kept its hold](ended-restore-keeps-its-hold.md)
 - [A backup that added no point made half a copy pass for whole](entry-forgets-an-unfinished-copy.md)
@@ -193,6 +197,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One failed sync cost a node its disk at the next reboot](failed-sync-is-retried.md)
 - [A node that failed briefly made shards double up in its zone](failing-node-doubles-up.md)
 - [A failing node was left out of the balance bound, and of the summary](failing-node-escapes-the-bound.md)
+- [A point's deletions were lost with the backup's compression](fallback-loses-deletions.md)
 - [A replacement passed over a recovered shard, which then took writes into the deleted table](fence-waived-without-proof.md)
 - [With 6, 7 or 11 shards, one full disk of five still paused a restore](few-shards-pause-restore.md)
 - [The simplest documented file was merged and split for ever](files-without-size-properties.md)
@@ -200,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [First tries kept a starved client from recovering](first-tries-starve-a-client.md)
 - [An empty variable turned a dry run into a real replacement](flag-taken-as-a-value.md)
 - [One wrong bit in a listing hid a recovery point](flipped-listing-hides-a-point.md)
+- [A forced promotion said that changes were lost](forced-promotion-says-changes-were-lost.md)
 - [A forced promotion waited for a patch that could not be finished](forced-promotion-waits-for-full-disks.md)
 - [Processes acted on messages from another cluster](foreign-cluster-is-obeyed.md)
 - [Another cluster's coordinator volumes were given a seat](foreign-volumes-join-the-coordinators.md)
@@ -218,6 +224,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard that was frozen for a merge served nothing while the catalog was down](freeze-outlasts-the-catalog.md)
 - [`freeze` stayed refused after its cause was mended](freeze-stays-refused.md)
 - [A drop on a frozen volume stalled a cut for 30 s](frozen-drop-stalls-a-cut.md)
+- [`job promote --frozen` was dropped in silence until an upgrade was finished](frozen-flag-before-an-upgrade.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](frozen-leader-disk.md)
 - [One full disk and one crashed node stopped a shard's deletes and drops](full-disk-and-crash-stop-deletes.md)
 - [One full disk and one crashed node could stop a shard's reads](full-disk-and-crash-stop-reads.md)
@@ -226,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node crashed when three disks filled at the same moment](full-leader-finds-no-successor.md)
 - [A standing backup went back to rotten files after a full point](full-point-is-not-followed.md)
 - [A full replica could not always go on with the log alone](full-replica-cannot-always-go-on.md)
+- [`TestADeleteGoesOnBesideAnyFullReplica/restarted` failed now and then](full-replica-test-raced.md)
 - [A point from the future expired the others](future-point-expires-the-rest.md)
 - [A deleted point from the future stayed the last good backup](future-point-stays-last-backup.md)
 - [Recoveries cost copies that were later or sounder than the chosen one](gaps-in-recovering-kept-copies.md)
@@ -234,12 +242,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Gaps in the first fixes of revocations and keys](gaps-in-the-revocation-fixes.md)
 - [Going back to the fourth release stopped repair](going-back-stops-repair.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](gone-says-nothing-is-at-risk.md)
+- [A point's growth went uncounted beside another restore, or if its changes had rotted](growth-goes-unmeasured.md)
 - [An unfinished copy gave an old point](half-a-copy-gives-an-old-point.md)
 - [Half a copy of an earlier release's repository gave its oldest point](half-a-copy-without-a-history.md)
 - [Half-finished copies of fourth-release repositories lost track of missing points](half-copies-without-a-history.md)
 - [A command whose terminal closed left its hold behind](hangup-leaves-a-hold.md)
 - [`backups history` missed a change that had been undone](history-misses-an-undone-change.md)
 - [A store that denies reads of absent objects got a restore refused](history-probe-refuses-a-restore.md)
+- [A data file with a huge block gets a node killed for memory](huge-block.md)
 - [A stuck restore of over 1.5 million tables held every name (partly a stated limit)](huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](hung-backup-folder.md)
 - [A backup whose uploads hung was called healthy whenever its piece moved](hung-backup-looks-healthy.md)
@@ -254,7 +264,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`import` dropped line 10,001 of a valid CSV file](import-drops-line-10001.md)
 - [`import` took one partition of a Delta table, with its deleted rows](import-of-a-partition.md)
 - [`import` still misread databases' files](import-still-misreads-databases.md)
+- [`import` stored a bit that was flipped on its way](import-stores-a-flipped-bit.md)
 - [An import deleted an earlier backup](import-sweeps-earlier-backup.md)
+- [`import` took a cut copy for a finished job](import-takes-a-cut-copy.md)
 - [`import` took Redshift's manifest as proof, and never read it](import-trusts-an-unread-manifest.md)
 - [An import succeeded onto the local disk if its share went away while it read](import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](import-without-listing.md)
@@ -275,9 +287,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member that needed a snapshot counted as running](lagging-member-counted-as-running.md)
 - [A lagging mirror won when the main repository's marker was rotten, lost or unmounted](lagging-mirror-beside-a-bad-marker.md)
 - [One large batch got a node's other deletes refused](large-batch-refuses-other-deletes.md)
+- [One large data file got comparing nodes killed for memory (in part)](large-file-kills-comparing-nodes.md)
 - [Large puts filled a small volume for good](large-puts-overflow-a-volume.md)
 - [Values of 16 MiB got nodes of 512 MiB killed (in part)](large-values-on-small-nodes.md)
 - [A burst of large writes took more memory the busier the machine was](large-writes-outrun-flushes.md)
+- [A restore with the largest shard size never ended](largest-shard-size.md)
 - [A shard's size could miss its last write for good](last-write-not-measured.md)
 - [A deleted misdated point stayed in a copy that came after its date](late-copy-keeps-a-misdated-point.md)
 - [A prune's slow deletion removed a file that a copy had put back](late-delete-damages-a-copied-point.md)
@@ -292,6 +306,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A start before a separate data volume was mounted set a sound disk aside](late-volume.md)
 - [`--as-of` gave a replaced cluster's point, after a second restore or one from a copy](later-restore-hides-an-overlap.md)
 - [A leader called a keeper without pause if its copy took nothing](leader-floods-a-keeper.md)
+- [One broken path, from the leading coordinator to the store, stops every job (open)](leaders-path-to-the-store.md)
 - [Just after a restore succeeded, a node led more shards than the bound allows](leaders-uneven-just-after-success.md)
 - [Two waits of the second pass never ended](leaving-replica-gets-no-share.md)
 - [Replicas that a recovery had given up were exported as a whole table](left-behind-replicas-pass-as-a-majority.md)
@@ -327,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A merge that was slow to settle was reported as an outage](merged-shard-called-unavailable.md)
 - [A restore with a mirror hid the rot that it passed over](mirror-hides-rot.md)
 - [Another copy undid `backups copy --take-over`](mirror-undoes-a-take-over.md)
+- [Two copies that each lacked another object stopped a standby, `diff` and the rollback of a range](mirrors-do-not-add-up.md)
 - [A deleted future point hid roots that had no entry](misdated-point-hides-a-stray-root.md)
 - [A deleted misdated point came back once its date had passed](misdated-point-returns-after-its-date.md)
 - [Reports that misled](misleading-reports.md)
@@ -389,6 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A disk with no inodes left lost its reads](out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](outage-hid-next-freeze.md)
 - [Outdated credentials got the wrong advice, or no name](outdated-credentials-misexplained.md)
+- [A data file that was far too long was read to its end](overlong-file-read-whole.md)
 - [A table with a pair that no client could read was reported as restored](oversize-pair-restored.md)
 - [`up` waited for ever with revoked credentials](own-credentials-go-unmentioned.md)
 - [A coordinator could panic as it stopped](own-keeper-outlasts-its-disk.md)
@@ -407,6 +424,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two paused readers made gets of one byte unavailable](paused-readers-block-small-gets.md)
 - [One node's view failed a sound table while its peers could not reach the store](peers-that-cannot-tell.md)
 - [Backups were written in plain text by a cluster that had a key](plain-text-despite-a-key.md)
+- [On very thin links, a restore's plan deposes the leader](plan-deposes-a-leader-on-a-thin-link.md)
 - [A plan placed shards on two nodes that had just been called safe to stop](plan-ignores-new-maintenance.md)
 - [A backup's printed time restored the backup before it](printed-time-gives-the-point-before.md)
 - [A URL that one command printed was refused by another](printed-url-is-refused.md)
@@ -425,8 +443,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A take-over disputed nothing once its restored point was pruned](pruned-source-disputes-nothing.md)
 - [A rebuilt catalog deleted a restored table that nobody had written to](published-mark-lost.md)
 - [Each queued reply of just over 32 KiB took 1 MiB](queued-replies-take-a-mebibyte.md)
+- [`import` skipped an empty row whose folder gave part of its key](quoted-empty-row-with-part-of-a-key.md)
 - [Raft logs filled a disk, and dropping every table did not free it](raft-logs-keep-disks-full.md)
 - [A restore from `rclone serve s3` never ended](range-with-status-200.md)
+- [A ranged read gave up although each attempt brought new bytes](ranged-read-ignores-progress.md)
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](ranges-of-another-table.md)
 - [`Ranges` gave a dropped table's id while the catalog was silent](ranges-with-a-stale-id.md)
 - [Starting a large cluster cost the cube of its size](ranking-witnesses-costs-the-cube.md)
@@ -530,6 +550,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`verify` passed a replica that served a wrong value from its cache](verify-passes-a-bad-cached-block.md)
 - [Rot on followers outlasted a rollback in place](rot-outlasts-a-rollback.md)
 - [A rotten root gave a repository with no history to any cluster](rotten-root-hands-a-repository-over.md)
+- [`import` set several rows aside as one](rows-ending-in-cr-set-aside-as-one.md)
 - [`node maintain` and `node drain` let a needed witness stop](safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](safe-to-stop-was-not.md)
 - [A scan with a restoring table's own id said "no such table"](scan-by-id-denies-hidden-table.md)
@@ -552,6 +573,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clients with short deadlines never learned that a node had gone](short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](short-put-on-slow-uplink.md)
 - [What the fixes left short of the promises (open)](shortfalls.md)
+- [Puts stalled a node whose volume had shrunk](shrunk-volume-stalls.md)
 - [One node's silent path to the store paused a backup, and `status` did not name it](silent-path-to-the-store.md)
 - [A store that was silent to one node held up each point for 42 s](silent-store-stalls-later-points.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](silent-witnesses-listed-again.md)
@@ -611,6 +633,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Errors about a store or an input hid their cause](store-errors-hide-cause.md)
 - [One silent address of a store's name stalled a restore](store-first-address.md)
 - [Status forgot a broken path to the store if its node and the leader restarted together](store-path-forgotten-by-both.md)
+- [A store that answers 403 for missing objects takes no backup or copy (open)](store-that-denies-absent-objects.md)
 - [A store that sent no Content-Length could not be read](store-without-length.md)
 - [A coordinator whose disk was stuck never heard of a revocation](stuck-coordinator-misses-revocations.md)
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
@@ -635,6 +658,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A lost cluster's take-over took effect on its return](take-over-fires-late.md)
 - [A take-over from half a copy names the wrong owner](take-over-from-half-a-copy-names-the-wrong-owner.md)
 - [A take-over of a lost history could be undone](take-over-of-a-lost-history.md)
+- [`TestADeadNodesFinishedReplicasAreLoadedFromTheBackup` failed now and then](test-of-repair-from-the-backup.md)
 - [A thawed table stayed hidden among thousands of archived ones](thawed-table-waits.md)
 - [A job's time left was wrong by thousands of times](time-left-far-off.md)
 - [A timeout at the store counted as a refusal](timed-out-delete-counts-as-refused.md)

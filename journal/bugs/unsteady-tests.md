@@ -243,3 +243,8 @@ Four goroutines that wait for `time.After(0)` in a loop crashed in six runs of s
 - **Wrong guesses.** A data race, or tables that did not change at one moment.
 - **Rejected.** Running `large` alone, since its own restores meet the same limit. Giving the tests' nodes a made-up disk size, since these are the tests of the real one.
 - **Now.** The test is unchanged. CI says how full the disk is at each stage, and ends with the failed tests' own errors.
+
+## A source's put met another cluster's fault
+
+`TestAStandbyOpensExactlyOnePointUnderFaults/3` failed once. The fault that forgets connections covers the whole network, and struck while a put to the source was under way. Its outcome was rightly unknown, but the test took the source to be free of faults.
+The source's puts and deletes are now repeated once after that answer, and no other. The faults and all checks of the standby are unchanged.

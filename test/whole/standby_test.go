@@ -46,8 +46,19 @@ func (s *source) put(table, key, value string) {
 		s.Run("table", "create", table)
 		s.now[table] = map[string]string{}
 	}
-	s.Run("put", table, key, value)
+	s.write("put", table, key, value)
 	s.now[table][key] = value
+}
+
+// write repeats a put or delete, once, if its outcome is unknown. When another cluster's faults make the network forget
+// its connections, the source's go too.
+func (s *source) write(args ...string) {
+	s.Helper()
+	command := s.Start(args...)
+	if _, _, stderr := command.Wait(); strings.Contains(stderr, "outcome unknown") {
+		command = s.Start(args...)
+	}
+	command.Succeeds()
 }
 
 func (s *source) rename(from, to string) {
@@ -64,7 +75,7 @@ func (s *source) change(random func(int) int) {
 	case kind < 3 || s.now[table] == nil:
 		s.put(table, key, fmt.Sprint(random(2)))
 	case kind == 3:
-		s.Run("delete", table, key)
+		s.write("delete", table, key)
 		delete(s.now[table], key)
 	case kind == 4 && len(s.now) > 1:
 		s.Run("table", "drop", table, "--yes")
