@@ -235,3 +235,4 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [What the root cures cost](testing/cost-of-the-root-cures.md)
 - [The lab's rows after the work on full cores](testing/cost-of-the-work-on-full-cores.md)
 - [A model of weak machines, in the lab and in the simulation](testing/weak-fleet.md)
+- [Showing in tests what had only been seen](testing/showing-what-was-only-seen.md)

@@ -48,3 +48,14 @@ Where two pages disagreed, the one that left out an exception was corrected:
 - A standby lags by the interval and the time that a point takes.
 - With `--ready-copies 1`, one absent node does make data wait.
 - Only the tables that a node has looked up serve while the catalog is down.
+
+## A second reader
+
+A reader who had written none of the manual then compared it with the marked tests, the reproductions and the program, and made 20 corrections. Three were to sentences that had just been put back on too little evidence:
+
+- `status` does not name a standby that makes no progress after 25 s, only other jobs. The promise stays, and that is a known issue.
+- Plans keep within 1.02 times the mean only if that is above the mean rounded up.
+- The 1,440 points that look for every object begin again under a new leading coordinator.
+
+Two pieces of advice would have lost writes: they said to drop a table that had opened during a restore that was still running. Both now say to restore it with `--keep-old`.
+A standby does not pause at a partial point that has all of its own tables, and its page now says so. Nobody has read the corrected manual again.
