@@ -24,6 +24,7 @@ Each rule is followed by the bugs that taught it.
   - [An old `_SUCCESS` vouched for later files](../bugs/old-marker-vouches-for-later-files.md)
   - [`import` took a cut copy for a finished job](../bugs/import-takes-a-cut-copy.md)
   - [`import` stored a bit that was flipped on its way](../bugs/import-stores-a-flipped-bit.md)
+  - [`import` waited for itself behind a gateway that queues requests](../bugs/import-deadlocks-behind-a-queue.md)
 - **No flag is dropped in silence.** Declare its rules in its help, as `internal/cli/flags.go` describes.
   - [A second `--key` was ignored, and rows were lost](../bugs/second-flag-is-dropped.md)
 - **Read paths and URLs as other tools do.** Whatever one command prints, another must accept.

@@ -73,33 +73,6 @@ type object struct {
 	size   int64 // as it was listed; negative if the store does not say
 }
 
-func (o object) open(ctx context.Context) (io.ReadCloser, error) {
-	return openTwice(func() (io.ReadCloser, error) { return o.download(ctx) })
-}
-
-func (o object) download(ctx context.Context) (io.ReadCloser, error) {
-	body, err := o.pinned.Get(ctx, o.name)
-	if err != nil || o.size < 0 {
-		return body, err
-	}
-	return &countedBody{ReadCloser: body, want: o.size}, nil
-}
-
-// A countedBody fails in place of ending, unless it has had all its bytes. A gateway can end a download early, and leave no sign.
-type countedBody struct {
-	io.ReadCloser
-	got, want int64
-}
-
-func (b *countedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.got += int64(n)
-	if errors.Is(err, io.EOF) && b.got != b.want {
-		err = fmt.Errorf("the download had %d of the object's %d bytes, so it was cut or the object has changed; try again", b.got, b.want)
-	}
-	return n, err
-}
-
 // stat takes the size from a listing if a read does not state it, and the listing is allowed.
 func (o object) stat(ctx context.Context) (objstore.Entry, error) {
 	e, err := o.store.Stat(ctx, o.name)

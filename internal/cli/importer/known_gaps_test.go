@@ -2,11 +2,8 @@ package importer
 
 import (
 	"errors"
-	"io"
 	"os"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
@@ -27,36 +24,4 @@ func TestACopiedMarkerDoesNotVouchForAMuchLaterAppend(t *testing.T) {
 		err = errors.New("the folder passes as finished")
 	}
 	knownbug.Expect(t, "`import` can take a failed append to a copied folder for a finished job", "passes as finished", err)
-}
-
-// A slotBody keeps a gateway's only slot until it is closed.
-type slotBody struct {
-	io.Reader
-	slot chan struct{}
-}
-
-func (b slotBody) Close() error {
-	<-b.slot
-	return nil
-}
-
-func TestADownloadEndsBehindAGatewayThatServesOneAtATime(t *testing.T) {
-	var err error
-	synctest.Test(t, func(*testing.T) {
-		slot := make(chan struct{}, 1)
-		var body io.ReadCloser
-		body, err = openTwice(func() (io.ReadCloser, error) {
-			select {
-			case slot <- struct{}{}:
-				return slotBody{strings.NewReader("id\n1\n"), slot}, nil
-			case <-time.After(time.Minute):
-				return nil, errors.New("the request stayed in the queue")
-			}
-		})
-		if err == nil {
-			_, err = io.ReadAll(body)
-			err = errors.Join(err, body.Close())
-		}
-	})
-	knownbug.Expect(t, "`import` can fail behind a gateway that queues requests", "stayed in the queue", err)
 }

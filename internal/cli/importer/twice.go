@@ -17,6 +17,7 @@ const comparedAtOnce = 64 << 10
 var errAltered = errors.New("two downloads of it differ, so the store or the network has altered or cut one; check them, and try again")
 
 // openTwice begins two downloads at once, and returns a reader of the bytes on which they agree.
+// open must return only once its download has ended, or it could keep the other in a gateway's queue.
 func openTwice(open func() (io.ReadCloser, error)) (io.ReadCloser, error) {
 	var bodies [2]io.ReadCloser
 	var errs [2]error
