@@ -16,6 +16,9 @@ import (
 type DataReader struct {
 	Source Source
 	Key    ObjectKey
+	// SameAnswers, if positive, ends the attempts at an extent once it has had the same wrong bytes so many times in a row.
+	// The reader of an opened [Backup] ignores it.
+	SameAnswers int
 
 	checkRoot  func(context.Context) error // may be nil: see readVerified
 	prefetched map[Extent][]byte
@@ -114,7 +117,7 @@ func (r DataReader) ReadExtent(ctx context.Context, e Extent) ([]byte, error) {
 }
 
 func (r DataReader) nextMirror() DataReader {
-	return DataReader{Source: r.mirrors[0], Key: r.Key, prefetched: r.prefetched, mirrors: r.mirrors[1:]}
+	return DataReader{Source: r.mirrors[0], Key: r.Key, SameAnswers: r.SameAnswers, prefetched: r.prefetched, mirrors: r.mirrors[1:]}
 }
 
 // ReadObject returns a whole object as it is stored, after verifying some extents of it.

@@ -42,6 +42,8 @@ func WrongExtent(err error) (_ Extent, wrong bool) {
 func (r DataReader) readVerified(ctx context.Context, e Extent) ([]byte, error) {
 	size, digest := e.Size, e.SHA256
 	var wrong error
+	var last [sha256.Size]byte
+	var same int
 	for left := readAttempts; left > 0; left-- {
 		if left == 1 && r.checkRoot != nil {
 			if err := r.checkRoot(ctx); err != nil {
@@ -63,6 +65,14 @@ func (r DataReader) readVerified(ctx context.Context, e Extent) ([]byte, error) 
 			wrong = errors.New("its SHA-256 is not the manifest's")
 		default:
 			return data, nil
+		}
+		if r.SameAnswers > 0 && r.checkRoot == nil {
+			if sum := sha256.Sum256(data); sum != last {
+				last, same = sum, 0
+			}
+			if same++; same >= r.SameAnswers {
+				break
+			}
 		}
 	}
 	return nil, mismatch{wrong, e}

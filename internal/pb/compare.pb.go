@@ -703,9 +703,11 @@ func (x *DiffPosition) GetResult() *Compared {
 }
 
 type CheckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        *BackupSource          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Extents       []*File                `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Source  *BackupSource          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Extents []*File                `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	// If positive, an extent is damaged once it has had the same wrong bytes so many times in a row.
+	SameAnswers   int32 `protobuf:"varint,3,opt,name=same_answers,json=sameAnswers,proto3" json:"same_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *CheckRequest) GetExtents() []*File {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *CheckRequest) GetSameAnswers() int32 {
+	if x != nil {
+		return x.SameAnswers
+	}
+	return 0
 }
 
 type CheckResponse struct {
@@ -1036,10 +1045,11 @@ const file_internal_pb_compare_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x124\n" +
-	"\x06result\x18\b \x01(\v2\x1c.longshore.internal.ComparedR\x06result\"|\n" +
+	"\x06result\x18\b \x01(\v2\x1c.longshore.internal.ComparedR\x06result\"\x9f\x01\n" +
 	"\fCheckRequest\x128\n" +
 	"\x06source\x18\x01 \x01(\v2 .longshore.internal.BackupSourceR\x06source\x122\n" +
-	"\aextents\x18\x02 \x03(\v2\x18.longshore.internal.FileR\aextents\"\x0f\n" +
+	"\aextents\x18\x02 \x03(\v2\x18.longshore.internal.FileR\aextents\x12!\n" +
+	"\fsame_answers\x18\x03 \x01(\x05R\vsameAnswers\"\x0f\n" +
 	"\rCheckResponse\"\x8c\x01\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
 	"\x05patch\x18\x01 \x01(\x04R\x05patch\x122\n" +

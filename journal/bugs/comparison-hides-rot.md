@@ -7,6 +7,6 @@
   A page is now checked before its location is left, so a wrong one is fetched from a mirror as a missing one was.
 - **Rejected.** Proving it during the comparison could lengthen a table's pause. Believing one node would condemn a sound backup for a bad path, or a mirror that merely lacks the newest point.
 - **Wrong guess.** The first test changed a key that lay outside the damaged file, so the rollback rightly read nothing. It would have failed with any fix.
-- **Cost.** None without damage. With it, one extent is read up to 16 times by each of those nodes, which may take two minutes at most. The record needs cluster version 7, and nodes of the sixth release report nothing.
+- **Cost.** None without damage. With it, one extent is read [a few times](judging-rot-is-unpaced.md) by each of those nodes. The record needs cluster version 7, and nodes of the sixth release report nothing.
 - **Limits.** A leader that dies between a comparison and its judging forgets the suspicion. A standby's later points still turn to a mirror in silence, but its cluster's `status` does not speak of the source's backups.
 - **Tests.** `TestRotThatAMirrorMakesUpForIsReported`, `TestWrongAnswersThatPassDoNotCondemnABackup`.

@@ -36,6 +36,16 @@ func (c *Catalog) LastBackupUntil(unixMs int64) *pb.JobRecord {
 	return c.lastBackup(unixMs, func(job *pb.JobRecord) bool { return c.damageOf(job, failed) == "" })
 }
 
+// LastGoodPoint returns the id of the last whole point at a URL that is not known to be damaged. It is empty if there is none.
+func (c *Catalog) LastGoodPoint(url string) string {
+	failed := c.failedReadings()
+	last := c.lastBackup(math.MaxInt64, func(job *pb.JobRecord) bool { return job.Backup.Request.Url == url && c.damageOf(job, failed) == "" })
+	if last == nil {
+		return ""
+	}
+	return lastWhole(last).Id
+}
+
 func (c *Catalog) lastBackup(unixMs int64, counts func(*pb.JobRecord) bool) (last *pb.JobRecord) {
 	var newest *pb.AddedPoint
 	for _, job := range c.Jobs() {

@@ -25,7 +25,10 @@ func (s *Server) Check(ctx context.Context, r *pb.CheckRequest) (*pb.CheckRespon
 		extents[i] = repository.ExtentOf(m)
 	}
 	response, err := diff.Read(ctx, session.Comparer, func(reader backup.DataReader) (*pb.CheckResponse, error) {
-		reader, err := reader.Prefetch(ctx, extents)
+		var err error
+		if reader.SameAnswers = int(r.SameAnswers); len(extents) > 1 {
+			reader, err = reader.Prefetch(ctx, extents)
+		}
 		for i := 0; i < len(extents) && err == nil; i++ {
 			_, err = reader.ReadExtent(ctx, extents[i])
 		}

@@ -2,6 +2,7 @@ package restores
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,8 +29,12 @@ import (
 // proves nothing, so it is only kept as a suspicion. That is judged afterwards, when no table is closed for it.
 
 const (
-	// judgeTimeout bounds the judging of all of a reading's suspicions.
+	// judgeTimeout bounds the judging of all of a reading's suspicions, but for the time that their downloads need.
 	judgeTimeout = 2 * time.Minute
+	// slowestJudge is the bytes a second that those downloads are given time for, unless a limit is lower.
+	slowestJudge = 256 << 10
+	// A node finds an extent damaged once it has had the same wrong bytes so many times in a row.
+	rotAnswers = 3
 	// So many nodes are asked about an extent, and rotWitnesses of them must find it damaged.
 	rotJudges    = 5
 	rotWitnesses = 2
@@ -90,7 +95,8 @@ func (rn *Runner) judgeSuspects(r *run) {
 	if jobs.Get(rn, func(*health.View) bool { return catalog.Rewinding(r.job) && r.job.State == pb.JobRecord_RUNNING }) {
 		return
 	}
-	for _, rot := range rn.proveRot(rn.Context(), rn.request(r.job), r.suspects.take()) {
+	limit := jobs.Get(rn, func(*health.View) int64 { return r.job.RateLimit })
+	for _, rot := range rn.proveRot(rn.Context(), rn.request(r.job), limit, r.suspects.take()) {
 		rn.noteRot(r.job, rot)
 	}
 }
@@ -102,7 +108,7 @@ func (rn *Runner) reportRot(ctx context.Context, r *api.RestoreRequest, at locat
 			at.suspects.add("", manifest.Suspicion{URL: failed.URL, Point: at.point, Extent: repository.RootExtent(at.root)})
 		}
 	}
-	for _, rot := range rn.proveRot(ctx, r, at.suspects.take()) {
+	for _, rot := range rn.proveRot(ctx, r, r.RateLimit, at.suspects.take()) {
 		warnings = append(warnings, RotWarning(rot.URL))
 		if job := jobs.Get(rn, func(v *health.View) *pb.JobRecord { return backupOf(v, rot) }); job != nil {
 			rn.noteRot(job, rot)
@@ -112,7 +118,11 @@ func (rn *Runner) reportRot(ctx context.Context, r *api.RestoreRequest, at locat
 }
 
 // backupOf returns the last job that has stored a damaged backup, or added to its repository, or nil.
+// No other point reads a point's root, so a damaged one counts only if that point is the last good one.
 func backupOf(v *health.View, rot manifest.Suspicion) *pb.JobRecord {
+	if rot.Digest == nil && rot.Point != v.LastGoodPoint(rot.URL) {
+		return nil
+	}
 	for _, job := range slices.Backward(v.Jobs()) {
 		if job.Backup != nil && job.Backup.Request.Url == rot.URL && (rot.Point != "" || bytes.Equal(job.Digest, rot.Digest)) {
 			return job
@@ -131,39 +141,63 @@ func (rn *Runner) noteRot(job *pb.JobRecord, rot manifest.Suspicion) {
 	}
 }
 
-// proveRot returns one true suspicion for each point and location that has any.
-func (rn *Runner) proveRot(ctx context.Context, r *api.RestoreRequest, all []manifest.Suspicion) (proven []manifest.Suspicion) {
+// proveRot returns one true suspicion for each point and location that has any. Its nodes together keep to a rate limit, unless that is zero.
+func (rn *Runner) proveRot(ctx context.Context, r *api.RestoreRequest, limit int64, all []manifest.Suspicion) (proven []manifest.Suspicion) {
 	if len(all) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, judgeTimeout)
+	nodes := jobs.Get(rn, (*health.View).Usable)
+	judges := make([]string, min(len(nodes), rotJudges))
+	for i := range judges {
+		judges[i] = nodes[i*len(nodes)/len(judges)].Name
+	}
+	share := min(limit, max(limit/int64(max(len(judges), 1)), 1))
+	ctx, cancel := context.WithTimeout(ctx, timeToJudge(all, share))
 	defer cancel()
 	key := rn.KeyFor(r.Plaintext)
 	for _, s := range all {
 		known := slices.ContainsFunc(proven, func(p manifest.Suspicion) bool { return p.URL == s.URL && p.Point == s.Point })
-		if !known && rn.nodesFindDamaged(ctx, s, key) && rn.stillServes(ctx, s, key) {
+		if !known && rn.nodesFindDamaged(ctx, judges, share, s, key) && rn.stillServes(ctx, s, key) {
 			rn.Log.Warn("a backup is damaged", "url", objstore.Typed(s.URL), "object", s.Extent.Name)
 			proven = append(proven, s)
 		}
 	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		rn.Log.Warn("a backup may be damaged, but the store was too slow to confirm it", "url", objstore.Typed(r.Url))
+	}
 	return proven
 }
 
+// timeToJudge allows for downloading one extent of each point and location, with a node's share of a rate limit or with none.
+func timeToJudge(all []manifest.Suspicion, share int64) time.Duration {
+	const most = 24 * time.Hour
+	largest := map[[2]string]int64{}
+	for _, s := range all {
+		key := [2]string{s.URL, s.Point}
+		largest[key] = max(largest[key], s.Extent.Size)
+	}
+	var seconds float64
+	for _, size := range largest {
+		seconds += rotAnswers * float64(size) / float64(min(cmp.Or(share, slowestJudge), slowestJudge))
+	}
+	return judgeTimeout + time.Duration(min(2*seconds, most.Seconds()))*time.Second
+}
+
 // nodesFindDamaged has some nodes read an extent at one location. It reports whether enough find it damaged, and none whole.
-func (rn *Runner) nodesFindDamaged(ctx context.Context, s manifest.Suspicion, key *backup.Key) bool {
-	request := &pb.CheckRequest{Source: &pb.BackupSource{Urls: []string{s.URL}}, Extents: []*pb.File{repository.ExtentMessage(s.Extent)}}
+func (rn *Runner) nodesFindDamaged(ctx context.Context, judges []string, share int64, s manifest.Suspicion, key *backup.Key) bool {
+	source := &pb.BackupSource{Urls: []string{s.URL}, RateLimit: share}
+	request := &pb.CheckRequest{Source: source, Extents: []*pb.File{repository.ExtentMessage(s.Extent)}, SameAnswers: rotAnswers}
 	if s.Digest != nil { // a root's extent is that of its stored bytes
 		request.Source.Key = key.ObjectKey()
 	}
-	nodes := jobs.Get(rn, (*health.View).Usable)
-	answers := make([]error, min(len(nodes), rotJudges))
+	answers := make([]error, len(judges))
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var asking parallel.Tasks
 	var damaged atomic.Int32
 	for i := range answers {
 		asking.Go(func() {
-			ctx, conn, end := rn.Reach(ctx, nodes[i*len(nodes)/len(answers)].Name)
+			ctx, conn, end := rn.Reach(ctx, judges[i])
 			defer end()
 			if _, answers[i] = pb.NewComparisonsClient(conn).Check(ctx, request); status.Code(answers[i]) == codes.DataLoss {
 				damaged.Add(1)

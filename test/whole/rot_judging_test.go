@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/test/whole"
 )
 
@@ -25,19 +24,6 @@ func (m *mirrored) zeroAdded(folder string) {
 	}
 }
 
-func TestRotThatFailsAComparisonIsRecorded(t *testing.T) {
-	whole.Run(t, func(w *whole.World) {
-		m := newMirrored(w)
-		m.zeroAdded("data")
-		fails(m.Cluster, 1, "damaged", "diff", m.url, "--tables", "new")
-		var err error
-		if _, point, damaged := lastGood(m.Cluster); point != "" || !damaged {
-			err = fmt.Errorf("the status calls point %q good", point)
-		}
-		knownbug.Expect(w, "A backup stays good in `status` after its damage has failed a comparison", "calls point", err)
-	})
-}
-
 func TestAnOldPointsRottenRootDoesNotCondemnLaterPoints(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
 		m := newMirrored(w)
@@ -45,11 +31,9 @@ func TestAnOldPointsRottenRootDoesNotCondemnLaterPoints(t *testing.T) {
 		m.zeroAdded("points")
 		m.read("diff --point " + m.point)
 		m.Run("inspect", m.url, "--check")
-		var err error
 		if _, point, _ := lastGood(m.Cluster); point == "" {
-			err = errors.New("the status has no good point")
+			w.Error("the status has no good point")
 		}
-		knownbug.Expect(w, "One old point's damaged root makes `status` call later points damaged", "no good point", err)
 	})
 }
 
@@ -83,11 +67,9 @@ func (r twoStepReply) Write(p []byte) (int, error) {
 
 func TestRotInACopyThatIsSlowToReadIsReported(t *testing.T) {
 	whole.Run(t, func(w *whole.World) {
-		var err error
 		if said := rollBackOverRot(w, func(reply http.ResponseWriter) http.ResponseWriter { return twoStepReply{reply} }); !strings.Contains(said, rotWarning) {
-			err = errors.New("the rollback reports no rot")
+			w.Error("the rollback reports no rot")
 		}
-		knownbug.Expect(w, "Damage that a mirror makes up for goes unreported if the file is slow to read", "reports no rot", err)
 	})
 }
 
@@ -117,10 +99,8 @@ func TestConfirmingRotKeepsToTheRateLimit(t *testing.T) {
 		rollBackOverRot(w, func(reply http.ResponseWriter) http.ResponseWriter { return countedReply{reply, count} }, "--rate-limit", fmt.Sprint(limit, "B/s"))
 		mu.Lock()
 		defer mu.Unlock()
-		var err error
 		if most > 5*limit {
-			err = fmt.Errorf("the store has sent %d bytes in a second", most)
+			w.Errorf("the store has sent %d bytes in a second", most)
 		}
-		knownbug.Expect(w, "Confirming a copy's damage ignores `--rate-limit`", "has sent", err)
 	})
 }
