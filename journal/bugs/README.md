@@ -186,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export passed without a table that it was asked for](export-unmatched-glob.md)
 - [An export passed with other lines in place of lost ones](export-with-other-lines.md)
 - [After a failback, a lagging copy counts as another history](failback-counts-as-another-history.md)
+- [Rot that fails a comparison leaves the backup good (open)](failed-comparison-leaves-the-backup-good.md)
 - [After a failed read in a drop, a replica could keep the dropped table's data](failed-drop-keeps-the-data.md)
 - [A failed `restore --emergency` could not be resumed](failed-emergency-cannot-resume.md)
 - [A failed or cut export loaded and imported as a success](failed-export-loads-as-success.md)
@@ -258,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An id that the fourth release had forgotten replaces tables again](id-forgotten-before-the-upgrade.md)
 - [A backup waited for good for a dead node, beside others that had its piece](idle-node-takes-no-piece.md)
 - [The first point after a forced promotion had the old point's values](first-point-trusts-a-forced-promotion.md)
+- [`import` waited for itself behind a gateway that queues requests](import-deadlocks-behind-a-queue.md)
 - [`import` took a cell's CR for a line end](import-drops-a-carriage-return.md)
 - [`import` dropped a CR at the start of a row](import-drops-a-leading-cr.md)
 - [`import` left out a folder named `manifest`](import-drops-a-manifest-folder.md)
@@ -277,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](job-counts-a-table-not-yet-stored.md)
 - [A job that waited for a zone had shards doubled up meanwhile](job-doubles-up-beside-an-outage.md)
 - [The join made one table of halves of two exports](join-mixes-two-inputs.md)
+- [Confirming rot ignored the rate limit, and gave up on slow files](judging-rot-is-unpaced.md)
 - [`--keep-within 6m` kept six minutes](keep-within-takes-months-for-minutes.md)
 - [`node remove` and `node maintain` let go of nodes that the catalog needed](keeper-is-let-go.md)
 - [`status` named the absent keepers, but not the absent witnesses](keepers-hide-witnesses.md)
@@ -386,6 +389,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an upgrade, a first-release job named a table that it never restored](old-jobs-misreported.md)
 - [Under a leader of the fourth release, `cert revoke` claimed that every process refused the name](old-leader-confirms-no-revocation.md)
 - [Two old repositories of one cluster passed for copies](old-repositories-pass-for-copies.md)
+- [One old point's damaged root made `status` call later points damaged](old-root-condemns-later-points.md)
 - [An older log folder from the same run was not set aside](older-log-of-the-same-run.md)
 - [A wait built on an earlier kv.proto polled, and passed a cancelled restore](older-programs-wait-passes-cancel.md)
 - [One bad answer from the store lost a backup's revocations](one-bad-answer-loses-revocations.md)
