@@ -13,4 +13,6 @@
   | Two whole downloads at once | 3.7, 4.0, 5.8 |
   | Ranges | 4.3, 5.2, 5.5 |
 
-- **Tests.** `TestADownloadEndsBehindAGatewayThatServesOneAtATime`, `TestAnObjectIsReadInBlocksOnlyAsItWasListedAndFirstServed`.
+- **What the ranges broke,** found by the next test. Behind a gateway that drops ETags, an object that was overwritten with the same size was imported half old and half new. An object with no version is now read whole, by sums. Parquet has always been read in ranges, and keeps that gap.
+  Behind a gateway with two slots of 300 kB/s, a file's four requests starve each other, and the import fails. That is open. Reading every object by sums would cure it with less code, but would add a whole download's time to every import, with no row read meanwhile.
+- **Tests.** `TestAnObjectWithNoVersionIsNotPiecedTogether`, the marked `TestADownloadEndsBehindASlowQueue` and `TestRangesOfAnObjectWithNoVersionAreOfOne`, `TestADownloadEndsBehindAGatewayThatServesOneAtATime`, `TestAnObjectIsReadInBlocksOnlyAsItWasListedAndFirstServed`.

@@ -22,7 +22,7 @@ const (
 
 func (o object) open(ctx context.Context) (io.ReadCloser, error) {
 	block := limits.Buffer(heldBlocks*maxBlock) / heldBlocks
-	if o.size < 0 || o.size > block && !o.servesRanges(ctx) {
+	if o.size < 0 || o.size > block && (o.unversioned || !o.servesRanges(ctx)) {
 		return o.readAfterSumming(ctx, block)
 	}
 	return o.readRanges(ctx, block), nil
@@ -88,7 +88,7 @@ func (o object) wrongSize(got int64) error {
 	return fmt.Errorf("the download had %d of the object's %d bytes, so it was cut or the object has changed; try again", got, o.size)
 }
 
-// readAfterSumming needs neither a size nor ranges. It keeps a checksum of each block of one download, and then checks another by them.
+// readAfterSumming needs no size, version or ranges. It keeps a checksum of each block of one download, and then checks another by them.
 func (o object) readAfterSumming(ctx context.Context, block int64) (io.ReadCloser, error) {
 	first, err := o.pinned.Get(ctx, o.name)
 	if err != nil {
