@@ -215,6 +215,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Every benchmark row, as of 956021aa](testing/every-row.md)
 - [What loading during the plan, and the faster paths, cost a restore](testing/cost-at-eebf8c7c.md)
 - [What the cures for jobs that never end cost a restore](testing/cost-at-a6d00d3d.md)
+- [The main rows after the last fixes](testing/cost-at-a6ea6d3b.md)
 - [Checks that were given back](testing/strict-again.md)
 - [Tests that had been weakened, and what CI left out](testing/restored-demands.md)
 - [Documents that disagreed](testing/disagreeing-documents.md)
