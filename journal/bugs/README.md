@@ -302,6 +302,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A later disk of a recovery's survivor was overwritten unsaved](later-disk-of-a-survivor.md)
 - [A late replica's log was deleted without proof](late-log-deleted-without-proof.md)
 - [Late replicas' logs grew without bound](late-logs-without-bound.md)
+- [A restore succeeded while a node led nothing, and did not name it](late-node-leads-nothing-unnamed.md)
 - [A rebuilt catalog deleted tables on nodes that started late](late-nodes-tables-lost.md)
 - [After a disk was briefly full, late replicas were never filled](late-replica-never-asked-again.md)
 - [Sound nodes gave late replicas up to snapshots while the backup was readable](late-replicas-given-up-needlessly.md)

@@ -20,4 +20,4 @@ The host withheld 284, 28 and 8 vCPU-seconds from the release's first three turn
 
 No request failed. Only `weak/fleet` is clearly faster. The coordinator's memory is up to 6% higher with many tables or shards, which was not traced.
 
-**The failed run** ended after 42 s with every key right, but one of its 24 nodes led no shard, where the least allowed was 6.
+**The failed run** ended after 42 s with every key right, but one of its 24 nodes led no shard, where the least allowed was 6. [The likely cause](../bugs/late-node-leads-nothing-unnamed.md) has since been fixed.

@@ -61,7 +61,7 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 // nameIdleNodes has a job's summary name the live nodes that are to lead nothing, and so leave the others more than the mean.
 func nameIdleNodes(r *balance.Round, job *pb.JobRecord) {
 	for _, n := range r.View.Nodes() {
-		if verdict := r.View.NodeVerdict(n.Name); !verdict.Is(health.NodeDisconnected) && verdict.Is(health.NodeFailing|health.NodeDraining) {
+		if verdict := r.View.NodeVerdict(n.Name); !verdict.Is(health.NodeDisconnected) && !verdict.Fit(health.ToLead) {
 			r.Add(&pb.Command{Kind: &pb.Command_Exempt{Exempt: &pb.Exempt{Job: job.Number, Node: n.Name}}})
 		}
 	}

@@ -1,0 +1,8 @@
+# A restore succeeded while a node led nothing, and did not name it
+
+- **Found by** the lab's row `weak/fleet`, in one run of three. No logs were kept.
+- **How it showed.** At the job's success one of 24 nodes led no shard, where P5 allows 6 to 16 unless the summary names the node.
+- **Cause,** by reading, and then in the simulation. The balancer leaves out of the leaders' counts every node that may not lead, which includes one whose disk or process has been late for a moment. The summary named only those that were failing or draining.
+- **Fix.** Both use the same rule: the summary names each live node that may not lead. That this was the cause of the lab's run is likely, and not proven.
+- **Cost.** A summary also names a node whose disk is full, or that cannot reach the store.
+- **Test.** `TestASummaryNamesANodeThatIsTooLateToLead`.
