@@ -71,8 +71,6 @@ type object struct {
 	pinned objstore.RetryingStore
 	name   string
 	size   int64 // as it was listed; negative if the store does not say
-	// unversioned says that the store names no version of it, so nothing shows that two answers are of the same one.
-	unversioned bool
 }
 
 // stat takes the size from a listing if a read does not state it, and the listing is allowed.

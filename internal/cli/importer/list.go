@@ -232,7 +232,7 @@ func (l *Listing) addURL(ctx context.Context, typed string) error {
 		if bucket.Scheme == "gs" { // it does not promise that a download has the listed ETag
 			served = ""
 		}
-		return Input{Name: place, file: object{store, store.Pinned(served, e.Generation), name, e.Size, e.ETag == "" && e.Generation == 0}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
+		return Input{Name: place, file: object{store, store.Pinned(served, e.Generation), name, e.Size}, size: e.Size, place: place, etag: e.ETag, version: e.ETag, partitions: partitionsOf(name)}
 	}
 	var asObject error
 	if before, _, _ := strings.Cut(typed, "?"); name != "" && !strings.HasSuffix(before, "/") {

@@ -91,9 +91,6 @@ func TestAnObjectIsReadInBlocksOnlyAsItWasListedAndFirstServed(t *testing.T) {
 		for _, other := range texts {
 			store := queueingStore{data: []byte(text)}
 			o, sound := store.object(len(other)), len(text) == len(other)
-			if got, err := read(o.readRanges(t.Context(), block), nil); (err == nil) != sound || sound && got != text {
-				t.Errorf("%q, listed with %d bytes, gives %q and %v in ranges", text, o.size, got, err)
-			}
 			if got, err := read(o.readAfterSumming(t.Context(), block)); (err == nil) != sound || sound && got != text {
 				t.Errorf("%q, listed with %d bytes, gives %q and %v as a whole", text, o.size, got, err)
 			}

@@ -22,7 +22,7 @@ type overwrittenStore struct {
 
 func newOverwritten() (*overwrittenStore, object) {
 	s := &overwrittenStore{old: bytes.Repeat([]byte("o"), 2*maxBlock), later: bytes.Repeat([]byte("n"), 2*maxBlock)}
-	return s, object{pinned: objstore.Retrying(s), name: "1", size: 2 * maxBlock, unversioned: true}
+	return s, object{pinned: objstore.Retrying(s), name: "1", size: 2 * maxBlock}
 }
 
 func (s *overwrittenStore) Read(_ context.Context, _ string, offset, length int64) (objstore.Object, error) {
@@ -91,14 +91,13 @@ func (b slowBody) Read(p []byte) (int, error) {
 }
 
 func TestADownloadEndsBehindASlowQueue(t *testing.T) {
-	var err error
 	synctest.Test(t, func(t *testing.T) {
-		store := &slowQueue{queueingStore: &queueingStore{data: make([]byte, 2*maxBlock)}}
-		o := store.object(2 * maxBlock)
+		const size = 8 << 20
+		store := &slowQueue{queueingStore: &queueingStore{data: make([]byte, size)}}
+		o := store.object(size)
 		o.pinned = objstore.Retrying(store)
-		if _, err = readWhole(t.Context(), o); store.sent.Load() < 1<<20 {
-			t.Errorf("the store has sent only %d bytes", store.sent.Load())
+		if got, err := readWhole(t.Context(), o); err != nil || len(got) != size || store.sent.Load() != 2*size {
+			t.Errorf("the store has sent %d bytes, which gave %d and %v", store.sent.Load(), len(got), err)
 		}
 	})
-	knownbug.Expect(t, "`import` can fail behind a slow gateway that queues requests", "moved no data", err)
 }
