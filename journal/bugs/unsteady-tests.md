@@ -247,4 +247,4 @@ Four goroutines that wait for `time.After(0)` in a loop crashed in six runs of s
 ## A source's put met another cluster's fault
 
 `TestAStandbyOpensExactlyOnePointUnderFaults/3` failed once. The fault that forgets connections covers the whole network, and struck while a put to the source was under way. Its outcome was rightly unknown, but the test took the source to be free of faults.
-The source's puts and deletes are now repeated once after that answer, and no other. The faults and all checks of the standby are unchanged.
+The source's puts and deletes are now repeated once after that answer, and only once the network has forgotten its connections. The faults and all checks of the standby are unchanged.

@@ -26,6 +26,7 @@ type Network struct {
 	pipes     map[*pipe]bool
 	cuts      map[*cut]bool
 	traffic   Traffic
+	forgot    bool
 }
 
 // Traffic counts what all connections have carried. The writes to a connection at one instant are one message,
@@ -86,10 +87,18 @@ func (n *Network) Partition(a, b []*Host) (mend func()) {
 // Forget silences every open connection for good, as a firewall does that has lost its state.
 func (n *Network) Forget() {
 	n.change(func() {
+		n.forgot = true
 		for p := range n.pipes {
 			p.forgotten = true
 		}
 	})
+}
+
+// HasForgotten reports whether Forget has been called.
+func (n *Network) HasForgotten() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.forgot
 }
 
 func (n *Network) add(c *cut) (remove func()) {

@@ -55,7 +55,7 @@ func (s *source) put(table, key, value string) {
 func (s *source) write(args ...string) {
 	s.Helper()
 	command := s.Start(args...)
-	if _, _, stderr := command.Wait(); strings.Contains(stderr, "outcome unknown") {
+	if _, _, stderr := command.Wait(); strings.Contains(stderr, "outcome unknown") && s.Network.HasForgotten() {
 		command = s.Start(args...)
 	}
 	command.Succeeds()

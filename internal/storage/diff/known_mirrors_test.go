@@ -1,8 +1,11 @@
 package diff
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"maps"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
@@ -36,4 +39,22 @@ func TestMirrorsThatEachDenyAnotherExtentAddUp(t *testing.T) {
 	}
 	err := comparer.Compare(t.Context(), &Comparison{Source: modelOf(nil), Want: want.Part, Emit: func(*backup.Change) error { return nil }})
 	knownbug.Expect(t, "Mirrors do not add up in a comparison if one denies what it lacks", "denied", err)
+}
+
+func TestAComparisonSoonTurnsFromARottenFileToItsMirror(t *testing.T) {
+	w := newWorld(t, 1, 100, 1<<20)
+	want := w.addFiles(false)
+	file := want.Files[0].Extent()
+	rotten := &memory{objects: maps.Clone(w.store.objects)}
+	rotten.objects[file.Name] = bytes.Clone(rotten.objects[file.Name])
+	rotten.objects[file.Name][file.Offset+file.Size/2]++
+	comparer := Comparer{Mirrors: []backup.DataReader{{Source: rotten, Key: w.key}, {Source: &memory{objects: w.store.objects}, Key: w.key}}}
+	if err := comparer.Compare(t.Context(), &Comparison{Source: modelOf(nil), Want: want.Part, Emit: func(*backup.Change) error { return nil }}); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if times := rotten.read.Load() / file.Size; times > 6 {
+		err = fmt.Errorf("the rotten file was read %d times", times)
+	}
+	knownbug.Expect(t, "A comparison downloads a rotten file 16 times before it turns to a mirror", "was read", err)
 }
