@@ -248,3 +248,8 @@ Four goroutines that wait for `time.After(0)` in a loop crashed in six runs of s
 
 `TestAStandbyOpensExactlyOnePointUnderFaults/3` failed once. The fault that forgets connections covers the whole network, and struck while a put to the source was under way. Its outcome was rightly unknown, but the test took the source to be free of faults.
 The source's puts and deletes are now repeated once after that answer, and only once the network has forgotten its connections. The faults and all checks of the standby are unchanged.
+
+## A count of requests stood for a count of objects
+
+`TestOneProtectedObjectKeepsNoOther` failed once, with 1,000 requests where it wanted 999. It counted every request that reached its port, so a repeated delete would do that, and so would a stray request of another test. Which of the two it was is not known.
+It now checks by name that each of the other objects was deleted, and no further one, and allows a few repeats.

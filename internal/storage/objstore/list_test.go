@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,14 +72,18 @@ func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
 func TestOneProtectedObjectKeepsNoOther(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
-	var deleted atomic.Int64
+	var deleted sync.Map // by path, since a delete may rightly be sent again
+	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/0") {
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 			return
 		}
 		time.Sleep(50 * time.Millisecond) // so that the denial's retries end first
-		deleted.Add(1)
+		requests.Add(1)
+		if r.Method == http.MethodDelete {
+			deleted.Store(r.URL.Path, true)
+		}
 	}))
 	defer server.Close()
 	opened, err := objstore.Open(t.Context(), "s3://bucket/x?endpoint="+server.URL, objstore.Options{})
@@ -88,7 +93,18 @@ func TestOneProtectedObjectKeepsNoOther(t *testing.T) {
 	for i := range 1000 {
 		names = append(names, fmt.Sprint(i))
 	}
-	if wantError(t, objstore.Retrying(opened).DeleteAll(t.Context(), names), objstore.ErrDenied); deleted.Load() != 999 {
-		t.Errorf("%d objects are deleted", deleted.Load())
+	wantError(t, objstore.Retrying(opened).DeleteAll(t.Context(), names), objstore.ErrDenied)
+	if requests.Load() > 1100 {
+		t.Errorf("999 objects took %d requests", requests.Load())
+	}
+	for _, name := range names[1:] {
+		if _, gone := deleted.LoadAndDelete("/bucket/x/" + name); !gone {
+			t.Fatalf("object %s is not deleted", name)
+		}
+	}
+	for path := range deleted.Range {
+		if strings.HasPrefix(path.(string), "/bucket/x/") {
+			t.Errorf("%s is deleted too", path)
+		}
 	}
 }
